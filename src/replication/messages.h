@@ -219,6 +219,7 @@ struct CopyReply {
 };
 
 // See read_lease.h. A kLeaseReply with kRefusedFlag ends the lease, and has no `update_index`.
+// A kInvalidateReply with that flag releases it.
 struct ReadLeaseMessage {
   MessageHeader header;
   // The follower's, which tells it the IDs of its own process from those of an earlier one.

@@ -28,6 +28,8 @@ class ReplicatorHost {
   virtual void SchedulePoll(Instant time) = 0;
   // Returns the minimum time between two sends to a peer, unless a buffer is full.
   virtual Duration GetBatchInterval() = 0;
+  // Returns the total time that the core has spent on reads and commits.
+  virtual Duration GetBusyDuration() const { return {}; }
   // See io::Scheduler.
   virtual bool ShouldYield() = 0;
 

@@ -58,6 +58,7 @@ class ServingCore final : private replication::ReplicatorHost, private io::PeerH
   bool ConfirmClock(std::span<const NodeId> voters, Instant arrival_time) override;
   void SchedulePoll(Instant time) override;
   Duration GetBatchInterval() override { return loop_.GetScheduler().GetBatchInterval(); }
+  Duration GetBusyDuration() const override { return loop_.GetScheduler().GetForegroundDuration(); }
   bool ShouldYield() override { return loop_.GetScheduler().ShouldYield(); }
   io::PeerLink& GetLink(io::PeerEndpoint endpoint) override { return transport_.GetLink(endpoint); }
   void ResumePeerInput() override { transport_.ResumeInput(); }

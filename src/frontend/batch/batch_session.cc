@@ -453,9 +453,9 @@ void BatchSession::DeferKeys(size_t count) {
   for (size_t index = 0; index < count; ++index) {
     ReadStatus& status = path.GetStage().statuses[index];
     if (!IsDeferred(status)) continue;
-    if (path.GetStage().tickets[index].AwaitsCommit()) {
+    if (const auto& ticket = path.GetStage().tickets[index]; ticket.AwaitsGrantUpdate()) {
       // The client would attribute the wait to this follower, and can ask the leader instead.
-      SLOTKV_PROBE("frontend.invalidated_key_refused");
+      path.GetHedgeReporter().ReportRefusal(ticket, path.GetStage().time.arrival_time);
       status = ReadStatus::kUnavailable;
     } else if (status == ReadStatus::kOnFlash || connection_.GetFlowControl().CanHoldOperation()) {
       AddOperation(path.DeferKey(connection_, index, deadline_), item_index_ + index);
@@ -639,7 +639,7 @@ char* BatchSession::StoreResultsPrefix(char* destination, uint32_t tag, size_t i
                                        size_t body_size) const {
   const FrameHeader header{
       .type = FrameType::kResults,
-      .flags = static_cast<uint8_t>(core_.GetNode().result_flags.load() |
+      .flags = static_cast<uint8_t>(core_.GetReadPath().GetHedgeReporter().GetResultFlags() |
                                     (reports_time_ ? protocol::kClockFlag : 0)),
       .body_size = static_cast<uint32_t>(GetResultsPrefixSize() - sizeof(FrameHeader) + body_size),
       .tag = tag,

@@ -63,6 +63,13 @@ void HedgeReporter::RequestLeases(Instant now) {
   }
 }
 
+void HedgeReporter::ReportRefusal(const replication::ReadTicket& ticket, Instant arrival_time) {
+  SLOTKV_PROBE("frontend.follower_read_refused");
+  if (ticket.obstacle == replication::ReadTicket::Obstacle::kNoGrant) {
+    RequestGrant(node_, loop_, ticket.slot, arrival_time);
+  }
+}
+
 void HedgeReporter::ReportSuspectedLeaders(std::span<const storage::Lookup> lookups) {
   const replication::ReadGate& gate = node_.context.read_gate;
   const FollowerGate& follower_gate = gate.GetFollowerGate();

@@ -30,6 +30,15 @@ class HedgeReporter {
   }
   // `lookups` are the keys of a request with protocol::kLeaderlessFlag.
   void ReportSuspectedLeaders(std::span<const storage::Lookup> lookups);
+  // A get was refused because its `ticket` awaits a grant update. Requests a missing grant.
+  void ReportRefusal(const replication::ReadTicket& ticket, Instant arrival_time);
+
+  // Returns protocol::kFollowerReadyFlag or zero.
+  uint8_t GetResultFlags() const {
+    return node_.context.read_gate.GetFollowerGate().OffersStandingLeases()
+               ? node_.result_flags.load()
+               : 0;
+  }
 
  private:
   void RequestLeases(Instant now);

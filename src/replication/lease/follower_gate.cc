@@ -12,8 +12,9 @@ FollowerGate::FollowerGate(bool is_enabled) : slots_(is_enabled ? kSlotCount : 0
 
 bool FollowerGate::Validate(SlotId slot, uint16_t version, const ReadTime& time) const {
   Lease& lease = *slots_[slot].lease.load();
-  if (!lease.is_used.load(std::memory_order_relaxed)) {
-    lease.is_used.store(true, std::memory_order_relaxed);
+  const uint32_t read_count = lease.read_count.load(std::memory_order_relaxed);
+  if (read_count < Lease::kMaxReadCount) {
+    lease.read_count.store(read_count + 1, std::memory_order_relaxed);
   }
   const bool is_covered =
       lease.is_leaderless

@@ -37,16 +37,19 @@ class GrantRequester {
 
 // A follower's grants and invalidated keys, as every core sees them. See read_lease.h.
 // ReadAuthority calls GetVersion() and IsInvalidated() before a lookup, and afterwards
-// Validate(). That sequence writes no shared memory, apart from one flag per lease renewal.
+// Validate(). That sequence writes no shared memory, apart from Lease::read_count.
 // Threads: the owner core of a slot calls the methods of the last group; every core the others.
 class FollowerGate {
  public:
   // The follower's side of the lease from one core of a leader, or of a leaderless session.
   struct alignas(kCacheLineBytes) Lease {
+    static constexpr uint32_t kMaxReadCount = 1024;
+
     // A leaderless session is a lease of no duration: each read needs a renewal after its arrival.
     const bool is_leaderless = false;
     std::atomic<Instant> expiry{Instant::min()};
-    std::atomic<bool> is_used{false};  // Since the owner last cleared it.
+    // Since the owner last cleared it, up to kMaxReadCount. Concurrent reads may count as one.
+    std::atomic<uint32_t> read_count{0};
     // When the latest renewal was sent, or Instant::max() while a read waits for another.
     std::atomic<Instant> renewal_time{Instant::min()};
     // For a leaderless session: the send time of the last heartbeat that the leader has answered.
@@ -106,9 +109,14 @@ class FollowerGate {
   // Returns whether a grant has just been requested, or ClaimGrantRequest() would succeed.
   bool MayAwaitGrant(SlotId slot, Instant now) const;
 
+  // Returns whether no core has suspended its standing leases. See lease_demand.h.
+  bool OffersStandingLeases() const { return suspension_count_.load() == 0; }
+
   // Of grants, refusals, renewals and applied sequences.
   ChangeSignal& GetSignal() { return signal_; }
 
+  void SuspendStandingLeases() { ++suspension_count_; }
+  void ResumeStandingLeases() { --suspension_count_; }
   // `lease` must outlive every reader.
   void BeginGrant(SlotId slot, Lease& lease);
   void EndGrant(SlotId slot);
@@ -133,6 +141,7 @@ class FollowerGate {
 
   ChangeSignal signal_;
   std::vector<SlotState> slots_;
+  std::atomic<int> suspension_count_{0};
 };
 
 }  // namespace slotkv::replication

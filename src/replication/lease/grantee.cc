@@ -8,7 +8,7 @@ namespace slotkv::replication {
 namespace {
 
 constexpr size_t kReleasedSlotsPerPoll = 512;
-// After a leader has refused a lease or not answered.
+// After a leader has refused a lease or not answered, or the lease has been too costly.
 constexpr Duration kLeaseRetryDelay = std::chrono::seconds(1);
 // With more invalidated entries, all keys of the slot are invalidated instead.
 constexpr Sequence kMaxHashedEntryCount = 32;
@@ -23,11 +23,8 @@ bool CanServeReads(const Replica& replica) {
 }  // namespace
 
 void GrantHolder::KeepLeases() {
-  const Instant end_time = core_.host.GetTime() + kReadLeaseIdleTimeout;
   // The first map schedules a request for each of its slots.
-  if (std::exchange(demand_end_time_, end_time) != Instant::min() || !core_.cluster.HasMap()) {
-    return;
-  }
+  if (!demand_.RecordHedgingClient(core_.host.GetTime()) || !core_.cluster.HasMap()) return;
   for (SlotId slot = 0; slot < kSlotCount; ++slot) {
     if (core_.replicas.FindReplica(slot) != nullptr) request_sweep_.Push(slot);
   }
@@ -42,11 +39,11 @@ void GrantHolder::SendGrantRequest(SlotId slot) {
   RenewLeaseForReads(*lease);
   if (has_grant_[slot]) return;
   AppendFixed(lease->requested_slots, slot);
-  SendLeaseMessage(*lease, MessageType::kLeaseRequest);
+  SendLeaseMessage(*lease, {MessageType::kLeaseRequest});
 }
 
 void GrantHolder::ScheduleGrantRequest(SlotId slot) {
-  if (demand_end_time_ != Instant::min()) request_sweep_.ScheduleSlot(slot, kRetryTickInterval);
+  if (demand_.NeedsStandingLeases()) request_sweep_.ScheduleSlot(slot, kRetryTickInterval);
 }
 
 void GrantHolder::HandleMessage(const io::PeerSender& sender, const ReadLeaseMessage& message,
@@ -72,9 +69,10 @@ void GrantHolder::HandleMessage(const io::PeerSender& sender, const ReadLeaseMes
     return;
   }
   lease.update_index = std::max(lease.update_index, message.update_index);
+  lease.update_count += payload.size() / sizeof(GrantUpdate);
   ApplyUpdates(lease, ByteReader(payload));
   if (message.header.type == MessageType::kInvalidate) {
-    SendLeaseMessage(lease, MessageType::kInvalidateReply);
+    SendLeaseMessage(lease, {MessageType::kInvalidateReply});
   }
   if (message.request_index == lease.request_index) ExtendLease(lease, message.reply_time);
 }
@@ -96,7 +94,7 @@ void GrantHolder::ReleaseGrant(SlotId slot) {
 }
 
 void GrantHolder::Poll(Instant now) {
-  if (now >= demand_end_time_) demand_end_time_ = Instant::min();
+  demand_.EndIfIdle(now);
   if (request_sweep_.IsInProgress() || request_sweep_.IsAboutToStart(now)) {
     RequestMissingGrants(now);
   }
@@ -220,7 +218,7 @@ GrantHolder::Lease* GrantHolder::GetOrRequestLease(const Replica& replica, Insta
 
 void GrantHolder::RequestMissingGrants(Instant now) {
   ContinueSweep(core_, request_sweep_, now, [&](const Replica& replica) {
-    if (now >= demand_end_time_ || has_grant_[replica.slot] || replica.IsLeader()) return;
+    if (!demand_.NeedsStandingLeases() || has_grant_[replica.slot] || replica.IsLeader()) return;
     const protocol::SlotAssignment& assignment = core_.cluster.GetAssignment(replica.slot);
     if (assignment.pending || !assignment.active.HasVoter(core_.cluster.GetSelf())) return;
     ScheduleGrantRequest(replica.slot);
@@ -231,12 +229,13 @@ void GrantHolder::RequestMissingGrants(Instant now) {
     }
   });
   for (auto& [endpoint, lease] : leases_) {
-    if (!lease.requested_slots.empty()) SendLeaseMessage(lease, MessageType::kLeaseRequest);
+    if (!lease.requested_slots.empty()) SendLeaseMessage(lease, {MessageType::kLeaseRequest});
   }
 }
 
-void GrantHolder::SendLeaseMessage(Lease& lease, MessageType type, uint64_t request_index) const {
-  const ReadLeaseMessage message{.header = {type},
+void GrantHolder::SendLeaseMessage(Lease& lease, MessageHeader header,
+                                   uint64_t request_index) const {
+  const ReadLeaseMessage message{.header = header,
                                  .incarnation = core_.cluster.GetSelf().incarnation,
                                  .lease_id = lease.id,
                                  .update_index = lease.update_index,
@@ -249,7 +248,7 @@ void GrantHolder::SendRenewal(Lease& lease, Instant now) const {
   lease.is_awaiting_reply = true;
   lease.request_time = now;
   lease.renewal_time.store(now);
-  SendLeaseMessage(lease, MessageType::kLeaseRequest, ++lease.request_index);
+  SendLeaseMessage(lease, {MessageType::kLeaseRequest}, ++lease.request_index);
 }
 
 void GrantHolder::RenewLeaseForReads(Lease& lease) const {
@@ -270,12 +269,15 @@ void GrantHolder::ExtendLease(Lease& lease, Instant reply_time) {
 
 void GrantHolder::EndLease(Lease& lease, Instant now) {
   SLOTKV_PROBE("replication.read_lease_ended");
-  if (lease.expiry.exchange(Instant::min()) == Instant::min()) {
+  if (lease.expiry.exchange(Instant::min()) == Instant::min() || demand_.IsSuspended()) {
     lease.retry_time = now + kLeaseRetryDelay;
   }
   lease.phase = SLOTKV_PLANTED_BUG("keep_grants_of_ended_lease") ? Lease::Phase::kNone
                                                                  : Lease::Phase::kEnding;
   lease.next_released_slot = 0;
+  // The store of `expiry` has ended all reads under the lease.
+  if (SLOTKV_PLANTED_BUG("read_under_released_lease")) lease.expiry.store(lease.deadline);
+  SendLeaseMessage(lease, {MessageType::kInvalidateReply, kRefusedFlag});
   ScheduleLeasePoll(now);
 }
 
@@ -285,10 +287,12 @@ void GrantHolder::ScheduleLeasePoll(Instant time) {
 }
 
 Instant GrantHolder::PollActiveLease(Lease& lease, Instant now) {
-  if (lease.is_used.exchange(false, std::memory_order_relaxed)) lease.use_time = now;
+  const size_t read_count = lease.read_count.exchange(0, std::memory_order_relaxed);
+  if (read_count > 0) lease.use_time = now;
   const bool is_needed = now < lease.use_time + kReadLeaseIdleTimeout ||
-                         (now < demand_end_time_ && lease.grant_count > 0);
-  if (now >= lease.deadline || !is_needed) {
+                         (demand_.NeedsStandingLeases() && lease.grant_count > 0);
+  if (now >= lease.deadline || !is_needed ||
+      demand_.SuspendIfCostly(std::exchange(lease.update_count, 0), read_count, now)) {
     EndLease(lease, now);
     return now;
   }

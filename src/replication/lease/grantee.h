@@ -8,6 +8,7 @@
 
 #include "replication/core_services.h"
 #include "replication/lease/follower_gate.h"
+#include "replication/lease/lease_demand.h"
 
 namespace slotkv::replication {
 
@@ -16,7 +17,8 @@ class GrantHolder {
  public:
   GrantHolder(const CoreServices& core, FollowerGate& gate) : core_(core), gate_(gate) {}
 
-  // For the next kReadLeaseIdleTimeout, keeps a grant for every slot in which this core is a voter.
+  // For the next kReadLeaseIdleTimeout, keeps a grant for every slot in which this core is a voter,
+  // unless the LeaseDemand is suspended.
   void KeepLeases();
   // Asks the leader of `slot` for a grant, and for a lease if there is none. The reads that wait
   // for it are redirected if this node is not a voter that can read.
@@ -59,6 +61,7 @@ class GrantHolder {
     SlotId first_slot = 0;  // For which the lease was requested.
     SlotId next_released_slot = 0;
     size_t grant_count = 0;
+    size_t update_count = 0;  // Of GrantUpdates since the last poll.
     uint64_t id = 0;
     uint64_t update_index = 0;   // Of the last message that was applied.
     uint64_t request_index = 0;  // Of the latest renewal.
@@ -83,7 +86,7 @@ class GrantHolder {
   // Returns null if no lease from the replica's leader is available now.
   Lease* GetOrRequestLease(const Replica& replica, Instant now);
   void RequestMissingGrants(Instant now);
-  void SendLeaseMessage(Lease& lease, MessageType type, uint64_t request_index = 0) const;
+  void SendLeaseMessage(Lease& lease, MessageHeader header, uint64_t request_index = 0) const;
   void SendRenewal(Lease& lease, Instant now) const;
   // The reads that arrive during one renewal share the next.
   void RenewLeaseForReads(Lease& lease) const;
@@ -99,7 +102,7 @@ class GrantHolder {
   std::map<io::PeerEndpoint, Lease> leases_;
   std::bitset<kSlotCount> has_grant_;
   absl::flat_hash_map<SlotId, LogPosition> offered_positions_;
-  Instant demand_end_time_ = Instant::min();  // See KeepLeases(). Instant::min() once it is over.
+  LeaseDemand demand_{core_.host, gate_};
   SlotSweep request_sweep_{core_.poll_timer};
   Instant poll_time_ = Instant::max();
   uint64_t last_lease_id_ = 0;

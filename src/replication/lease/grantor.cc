@@ -54,6 +54,11 @@ void Grantor::HandleMessage(const io::PeerSender& sender, const ReadLeaseMessage
       (lease.id != message.lease_id && !SLOTKV_PLANTED_BUG("confirm_under_earlier_lease"))) {
     return;
   }
+  if ((message.header.flags & kRefusedFlag) != 0) {
+    SLOTKV_PROBE("replication.read_lease_released");
+    lease.expiry = std::min(lease.expiry, core_.host.GetTime());
+    return EndLease(lease);
+  }
   ConfirmUpdates(lease, message.update_index);
   if (message.header.type != MessageType::kLeaseRequest) return;
   GrantSlots(lease, ByteReader(payload));

@@ -30,7 +30,9 @@ struct ReadTicket {
   enum class Obstacle : uint8_t { kNone, kOverdueEntry, kNoGrant, kOldReadLease, kInvalidatedKey };
 
   bool AllowsLookup() const { return route.kind == SlotRoute::Kind::kServe; }
-  bool AwaitsCommit() const { return obstacle == Obstacle::kInvalidatedKey; }
+  bool AwaitsGrantUpdate() const {
+    return obstacle == Obstacle::kNoGrant || obstacle == Obstacle::kInvalidatedKey;
+  }
 
   SlotRoute route;  // kHold also at a follower that may soon be able to answer.
   SlotId slot = 0;

@@ -8,7 +8,8 @@
 // the slot and confirms the update anyway.
 //
 // The grantee applies the messages in order, and ends the lease if one is missing. A lease that has
-// ended is never renewed, and the next one covers none of its grants.
+// ended is never renewed, and the next one covers none of its grants. A grantee that ends a lease
+// *releases* it, so that the leader need not await its expiry.
 //
 // Grants do not outlast their epoch. A grantee releases its grant before it answers a seal, and the
 // leader answers a seal only once it has no grantee. A complete seal has one of the two answers.

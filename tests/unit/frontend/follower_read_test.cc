@@ -163,6 +163,15 @@ TEST_F(FollowerFrontendTest, FrameDoesNotWaitForAnInvalidatedKey) {
   EXPECT_EQ(GetStatistic("held_reads"), 0);
 }
 
+TEST_F(FollowerFrontendTest, FrameRequestsAMissingGrantAndDoesNotWaitForIt) {
+  TestClient& client = Connect();
+  client.Send(SetFollowerReadsFlag(EncodeGets(1, {"k"})));
+  EXPECT_EQ(client.ReadResults(1, 1).at(0).status, KeyStatus::kUnavailable);
+  world_.RunFor(milliseconds(1));
+  EXPECT_EQ(GetNode().grant_request_count, 1);
+  EXPECT_EQ(GetStatistic("held_reads"), 0);
+}
+
 TEST_F(FollowerFrontendTest, KeyExpiresByTheClockOfTheLeader) {
   GetGate().BeginGrant(slot_, lease_);
   TestClient& client = ConnectReadOnly();
@@ -224,6 +233,14 @@ TEST_F(FrontendTest, BusyNodeIsNotReadyForFollowerReadsUntilItsLoadHasHalved) {
   EXPECT_FALSE(is_ready(50));
   EXPECT_FALSE(is_ready(25));
   EXPECT_TRUE(is_ready(24));
+}
+
+TEST_F(FrontendTest, NodeWithoutStandingLeasesIsNotReadyForFollowerReads) {
+  TestClient& client = Connect();
+  GetNode().GetFrontend().ApplyLoadReport({}, 600);
+  GetNode().GetFollowerGate().SuspendStandingLeases();
+  client.Send(EncodeGets(1, {"k"}));
+  EXPECT_EQ(client.ReadFrame().header.flags, 0);
 }
 
 TEST_F(FrontendTest, NodeWithUncachedValuesIsNotReadyForFollowerReads) {

@@ -12,7 +12,7 @@ foreach(bug acknowledge_at_one_replica acknowledge_before_sync commit_in_pending
             forget_invalidations_of_earlier_grant grant_to_learner keep_grant_in_new_epoch
             keep_grants_of_ended_lease read_invalidated_key repeat_grant_update
             apply_update_of_earlier_lease commit_withdrawn_invalidation confirm_under_earlier_lease
-            ignore_lost_grant_update revalidate_offered_entry
+            ignore_lost_grant_update read_under_released_lease revalidate_offered_entry
             renew_expired_read_lease renew_read_lease_by_any_process skip_read_lease_check
             skip_read_lease_wait answer_for_earlier_process
             condition_fails_early condition_skips_lease_check failed_retry_not_logged

@@ -392,6 +392,32 @@ TEST_F(FollowerReadTest, UnusedLeaseEndsAndDelaysNoWrite) {
   EXPECT_EQ(Write(0, "k", "v2"), KeyStatus::kOk);
 }
 
+TEST_F(FollowerReadTest, NoWriteAwaitsTheExpiryOfAnUnusedLease) {
+  RunFor(kReadLeaseIdleTimeout - kReadLeaseDuration);
+  for (const Instant end_time = GetTime() + 3 * kReadLeaseDuration; GetTime() < end_time;) {
+    ASSERT_LE(WaitForWrite(Submit(0, "k", "v2")), milliseconds(10));
+  }
+  EXPECT_EQ(ReadFromFollower(1, "k"), "unavailable");
+}
+
+TEST_F(FollowerReadTest, ReleaseOfAnEarlierLeaseEndsNothing) {
+  const ReadLeaseMessage release{.header = {MessageType::kInvalidateReply, kRefusedFlag}};
+  GetReplicator(0).HandleMessage({GetMember(1)}, AsBytes(release));
+  WithholdAtFollower({MessageType::kInvalidate});
+  EXPECT_EQ(Write(0, "k", "v2"), std::nullopt);
+}
+
+TEST_F(FollowerReadTest, GranteeStopsReadingBeforeItReleasesItsLease) {
+  SuspendPolls(1);
+  const ReadLeaseMessage update_after_gap{.header = {MessageType::kRevalidate},
+                                          .incarnation = GetMember(1).incarnation,
+                                          .lease_id = 1,
+                                          .update_index = 100};
+  GetReplicator(1).HandleMessage({GetMember(0)}, AsBytes(update_after_gap));
+  ASSERT_EQ(Write(0, "k", "v2"), KeyStatus::kOk);
+  EXPECT_EQ(ReadFromFollower(1, "k"), "unavailable");
+}
+
 TEST_F(FollowerReadTest, WritesAndReadsResumeAfterTheLossOfEachMessageType) {
   KeepLeases(1);
   for (const MessageType type :

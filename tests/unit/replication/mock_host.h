@@ -12,6 +12,7 @@ class MockHost : public ReplicatorHost {
   MOCK_METHOD(uint64_t, GetUnixTimeMs, (), (const, override));
   MOCK_METHOD(void, SchedulePoll, (Instant), (override));
   MOCK_METHOD(Duration, GetBatchInterval, (), (override));
+  MOCK_METHOD(Duration, GetBusyDuration, (), (const, override));
   MOCK_METHOD(bool, ShouldYield, (), (override));
   MOCK_METHOD(io::PeerLink&, GetLink, (io::PeerEndpoint), (override));
   MOCK_METHOD(void, ResumePeerInput, (), (override));

@@ -88,6 +88,9 @@ class ScriptedCluster::Process final : public ReplicatorHost {
   io::PeerLink& GetLink(io::PeerEndpoint endpoint) override {
     return links.try_emplace(endpoint.node, *this, endpoint.node).first->second;
   }
+  Duration GetBusyDuration() const override {
+    return cluster.busy_nodes_.contains(member.node) ? GetTime().time_since_epoch() : Duration();
+  }
   bool ShouldYield() override { return GetBatchInterval() > Duration::zero(); }
   Duration GetBatchInterval() override {
     return std::chrono::milliseconds(cluster.busy_nodes_.contains(member.node) ? 1 : 0);
