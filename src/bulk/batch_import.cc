@@ -16,7 +16,8 @@ class BatchSource final : public RowSource {
  public:
   BatchSource(const BatchReader& reader, const TableSchema& schema)
       : reader_(reader),
-        row_bytes_(schema.GetRowBytes()), id_word_count_(schema.GetIdWordCount()),
+        row_bytes_(schema.GetRowBytes()),
+        id_word_count_(schema.GetIdWordCount()),
         batch_(reader.read_batch()),
         is_at_end_(batch_.ids.empty()) {}
 
@@ -36,8 +37,7 @@ class BatchSource final : public RowSource {
     }
     repeated_rows_ =
         ReadRows(state.written_position, state.GetReservedPosition() - state.written_position);
-    if (ExtendChecksum(checksum, repeated_rows_) !=
-        state.input_checksum) {
+    if (ExtendChecksum(checksum, repeated_rows_) != state.input_checksum) {
       throw InputMismatch();
     }
     return true;
@@ -52,7 +52,8 @@ class BatchSource final : public RowSource {
         read_count_ = 0;
         is_at_end_ = batch_.ids.empty();
       }
-      const size_t count = std::min(max_count - rows.GetRowCount(), batch_.GetRowCount() - read_count_);
+      const size_t count =
+          std::min(max_count - rows.GetRowCount(), batch_.GetRowCount() - read_count_);
       const auto ids = batch_.GetIds(read_count_, count);
       const auto bytes =
           std::span(batch_.bytes).subspan(read_count_ * row_bytes_, count * row_bytes_);

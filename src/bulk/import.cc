@@ -80,9 +80,10 @@ uint64_t WriteRows(RowSource& source, const TableInfo& info, ResumableWriter& wr
     ResumableWriter::Batch batch{.input_checksum = checksum};
     storage->keys.resize(rows.GetRowCount());
     for (size_t index = 0; index < storage->keys.size(); ++index) {
-      batch.items.push_back({.key = protocol::EncodeRowKey(info.table_id, rows.GetIds(index), storage->keys[index]),
-                             .value = std::string_view(&rows.bytes[index * row_bytes], row_bytes),
-                             .time_to_live = info.schema.time_to_live});
+      batch.items.push_back(
+          {.key = protocol::EncodeRowKey(info.table_id, rows.GetIds(index), storage->keys[index]),
+           .value = std::string_view(&rows.bytes[index * row_bytes], row_bytes),
+           .time_to_live = info.schema.time_to_live});
       batch.positions.push_back(row++);
     }
     duplicate_order.AdmitBatch(rows, row, writer);
@@ -96,7 +97,8 @@ uint64_t ExtendChecksum(uint64_t checksum, const Rows& rows) {
   const size_t row_count = rows.GetRowCount();
   for (size_t index = 0; index < row_count; ++index) {
     const size_t row_bytes = rows.bytes.size() / row_count;
-    const uint64_t row_checksum = ComputeChecksum(std::string_view(&rows.bytes[index * row_bytes], row_bytes));
+    const uint64_t row_checksum =
+        ComputeChecksum(std::string_view(&rows.bytes[index * row_bytes], row_bytes));
     for (const uint64_t id_word : rows.GetIds(index)) {
       checksum = ComputeChecksum(AsBytes(std::array{checksum, id_word, row_checksum}));
     }

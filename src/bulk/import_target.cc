@@ -32,8 +32,10 @@ ImportTarget::ImportTarget(Client& client, TableSchema schema, const ImportOptio
   catalog_ = client::ReadCatalog(client, {.name = schema.name, .includes_jobs = true});
   const protocol::TableRecord* const table = client::FindServedTable(catalog_, table_id_);
   if (table == nullptr) return;
-  const bool has_training_options =
-      schema != TableSchema{.name = schema.name, .dtype = schema.dtype, .dimension = schema.dimension, .id_bytes = schema.id_bytes};
+  const bool has_training_options = schema != TableSchema{.name = schema.name,
+                                                          .dtype = schema.dtype,
+                                                          .dimension = schema.dimension,
+                                                          .id_bytes = schema.id_bytes};
   if (options.creates_version) {
     if (has_training_options || table->definition.dtype != definition_.dtype) return;
     definition_.initializer = table->definition.initializer;

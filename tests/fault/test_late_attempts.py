@@ -85,6 +85,20 @@ def test_late_pipeline_is_dropped_although_its_fin_is_queued(experiment, row_cou
     assert wait_until_disconnected(cluster, RECEIVER).dbsize() == 0
 
 
+def test_pipeline_runs_while_its_client_reads_no_reply(experiment):
+    """Its replies fill the client's receive buffer, so the node cannot probe the client."""
+    cluster, _ = start_cluster(experiment)
+    keys = [b"row-%d" % index for index in range(20_000)]
+    with cluster.open_socket(RECEIVER) as other_connection, socket.socket() as connection:
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+        connection.settimeout(other_connection.gettimeout())
+        connection.connect(other_connection.getpeername())
+        send_commands(connection, *[(b"SET", key, b"value") for key in keys])
+        observer = cluster.connect_to_node(OBSERVER)
+        wait_until(lambda: observer.exists(keys[-1]))
+        assert connection.makefile("rb").read(len(OK) * len(keys)).count(OK) == len(keys)
+
+
 def check_late_pipeline(cluster, pipeline, fault):
     """Sends `pipeline` during `fault` on an established connection, times out, and resends it."""
     connection = cluster.open_socket(RECEIVER)

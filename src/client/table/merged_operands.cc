@@ -12,8 +12,8 @@ void MergedOperands::Reserve(size_t row_count) {
   first_indexes_.reserve(row_count);
 }
 
-void MergedOperands::AddRow(const TableInfo& table, std::span<const uint64_t> id, std::string_view operand,
-                            Status& status) {
+void MergedOperands::AddRow(const TableInfo& table, std::span<const uint64_t> id,
+                            std::string_view operand, Status& status) {
   const DataType operand_type = table.schema.GetOperandType();
   const auto dtype = static_cast<protocol::ElementType>(operand_type);
   if (!protocol::AreElementsFinite(dtype, operand)) {
@@ -21,7 +21,8 @@ void MergedOperands::AddRow(const TableInfo& table, std::span<const uint64_t> id
                      fmt::format("table \"{}\": the delta or gradient of ID {} is not finite",
                                  table.schema.name, protocol::FormatRowId(id)));
   }
-  const auto [entry, is_first] = first_indexes_.try_emplace({table.table_id, id.front(), id.back()}, rows_.size());
+  const auto [entry, is_first] =
+      first_indexes_.try_emplace({table.table_id, id.front(), id.back()}, rows_.size());
   rows_.push_back({operand, &status, entry->second});
   if (is_first) return;
   Row& first = rows_[entry->second];
@@ -32,9 +33,10 @@ void MergedOperands::AddRow(const TableInfo& table, std::span<const uint64_t> id
   // The tables of other clusters share the ID 0, and every row of theirs fails.
   if (operand.size() == first.operand.size() &&
       !protocol::AddOperand(dtype, operand, &sums_[first.sum_offset])) {
-    throw TableError(TableError::Code::kInvalidArgument,
-                     fmt::format("table \"{}\": the sum for the repeated ID {} overflows {}",
-                                 table.schema.name, protocol::FormatRowId(id), GetDataTypeName(operand_type)));
+    throw TableError(
+        TableError::Code::kInvalidArgument,
+        fmt::format("table \"{}\": the sum for the repeated ID {} overflows {}", table.schema.name,
+                    protocol::FormatRowId(id), GetDataTypeName(operand_type)));
   }
 }
 

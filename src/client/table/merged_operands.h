@@ -19,7 +19,8 @@ class MergedOperands {
   void Reserve(size_t row_count);
   // Adds the next row. `operand` and `status` must outlive this object. Throws TableError if the
   // operand or the sum is not finite, or overflows.
-  void AddRow(const TableInfo& table, std::span<const uint64_t> id, std::string_view operand, Status& status);
+  void AddRow(const TableInfo& table, std::span<const uint64_t> id, std::string_view operand,
+              Status& status);
 
   bool IsRepetition(size_t row_index) const { return rows_[row_index].first_index != row_index; }
   // Requires: not IsRepetition(). The result is valid until the next AddRow().

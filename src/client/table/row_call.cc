@@ -60,11 +60,17 @@ void RowCall::AddPart(const RowsToPut& request) {
                             row_count * row_bytes));
   }
   if (request.statuses.size() != row_count) {
-    throw_error(
-        fmt::format("statuses has {} elements; ids has {} IDs", request.statuses.size(), row_count));
+    throw_error(fmt::format("statuses has {} elements; ids has {} IDs", request.statuses.size(),
+                            row_count));
   }
-  parts_.push_back(
-      {table.info_, request.ids, request.rows, {}, request.statuses, id_word_count, row_bytes, unsent_count_});
+  parts_.push_back({table.info_,
+                    request.ids,
+                    request.rows,
+                    {},
+                    request.statuses,
+                    id_word_count,
+                    row_bytes,
+                    unsent_count_});
   unsent_count_ += row_count;
 }
 
@@ -146,7 +152,8 @@ void RowCall::BuildItems() {
     for (protocol::RowKeyBuffer& buffer : free_keys.first(row_count)) {
       const size_t row = part.sent_count++;
       if (IsRepetition(part, row)) continue;
-      const std::string_view key = protocol::EncodeRowKey(part.info->table_id, part.GetId(row), buffer);
+      const std::string_view key =
+          protocol::EncodeRowKey(part.info->table_id, part.GetId(row), buffer);
       if (IsGet()) {
         gets_.push_back(
             {.key = key, .buffer = part.output_rows.subspan(row * row_bytes, row_bytes)});

@@ -93,7 +93,7 @@ protocol::TableDefinition MakeTableDefinition(const TableSchema& schema) {
       ConvertOption<protocol::Initializer>(schema.initializer),
       ConvertOption<protocol::Optimizer>(schema.optimizer),
       static_cast<uint64_t>(schema.time_to_live.count()),
- static_cast<uint32_t>(std::min<size_t>(schema.id_bytes, UINT32_MAX))};
+      static_cast<uint32_t>(std::min<size_t>(schema.id_bytes, UINT32_MAX))};
   ThrowIfInvalid(protocol::CheckTableDefinition(definition));
   return definition;
 }

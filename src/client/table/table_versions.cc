@@ -147,8 +147,8 @@ uint64_t WarmVersion(Client& client, const Table& version, double max_rate) {
   const TableInfo published_info = client::MakeTableInfo(*published);
   if (published_info.schema.id_bytes != info.schema.id_bytes) return 0;
   const size_t id_word_count = info.schema.GetIdWordCount();
-  const size_t batch_word_count = id_word_count *
-      static_cast<size_t>(std::clamp(max_rate / kBatchRate, 1.0, kMaxBatchSize));
+  const size_t batch_word_count =
+      id_word_count * static_cast<size_t>(std::clamp(max_rate / kBatchRate, 1.0, kMaxBatchSize));
   RateLimiter limiter;
   uint64_t row_count = 0;
   Scanner scanner(client, {.key_prefix = published_info.GetKeyPrefix(),
@@ -162,7 +162,8 @@ uint64_t WarmVersion(Client& client, const Table& version, double max_rate) {
       for (const ScanEntry& entry : page.entries) published_info.DecodeKey(entry.key, ids);
     }
     for (size_t index = 0; index < ids.size(); index += batch_word_count) {
-      const auto batch = std::span(ids).subspan(index, std::min(batch_word_count, ids.size() - index));
+      const auto batch =
+          std::span(ids).subspan(index, std::min(batch_word_count, ids.size() - index));
       limiter.WaitForTurn(batch.size() / id_word_count, max_rate);
       if (client.IsInterrupted()) CheckWarmingStatus(Status::kCancelled);
       row_count += LoadRows(version, batch);

@@ -3,9 +3,9 @@
 
 #include <optional>
 
-#include "protocol/catalog/table_definition.h"
 #include "frontend/resp/commands.h"
 #include "frontend/resp/conditional_commands.h"
+#include "protocol/catalog/table_definition.h"
 #include "protocol/slot_hash.h"
 
 namespace slotkv::frontend {
@@ -80,7 +80,8 @@ void ExecuteGetRows(CommandCall& call) {
     return call.reply.AddError(fmt::format("ERR a batch of {} rows exceeds the limit of {} rows",
                                            ids.size(), protocol::kMaxBatchKeys));
   }
-  const size_t word_count = protocol::ParseRowId(ids.front()).value_or(protocol::RowId()).word_count;
+  const size_t word_count =
+      protocol::ParseRowId(ids.front()).value_or(protocol::RowId()).word_count;
   for (const std::string_view text : ids) {
     if (const auto id = protocol::ParseRowId(text); id && id->word_count == word_count) continue;
     return call.reply.AddError(fmt::format("ERR row ID '{}' is not {}", EscapeArgument(text),

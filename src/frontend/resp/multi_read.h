@@ -13,7 +13,7 @@ namespace slotkv::frontend {
 struct TableReference {
   std::string name;
   protocol::TableId version = 0;  // Zero for the published one.
-  size_t id_word_count = 1;  // Of each ID of the command.
+  size_t id_word_count = 1;       // Of each ID of the command.
 };
 
 inline std::string_view DescribeIdSyntax(size_t id_word_count) {

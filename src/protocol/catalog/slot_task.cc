@@ -16,7 +16,9 @@ std::vector<SlotTask> ListSlotTasks(const Catalog& catalog) {
     const TableRecord& table = *catalog.FindTable(table_id);
     if (table.drop_version <= catalog.GetBarrierVersion() ||
         SLOTKV_PLANTED_BUG("delete_rows_before_barrier")) {
-      tasks.push_back({{.table_id = table_id}, table.max_delete_rate, static_cast<uint32_t>(GetRowKeyBytes(GetIdWordCount(table.definition)))});
+      tasks.push_back({{.table_id = table_id},
+                       table.max_delete_rate,
+                       static_cast<uint32_t>(GetRowKeyBytes(GetIdWordCount(table.definition)))});
     }
     if (tasks.size() == kMaxDropCount) break;
   }

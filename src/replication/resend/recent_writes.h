@@ -20,17 +20,23 @@ class RecentWrites {
 
   void AddWrite(const protocol::WriteOrigin& origin, Instant now) {
     if (newer_.size() >= generation_size_) {
-      RecordGap(std::exchange(older_end_time_, now));
+      dropped_summary_ = std::exchange(older_summary_, newer_summary_);
       older_.swap(newer_);
       newer_.clear();
       newer_.reserve(generation_size_);
     }
-    Entry& entry = newer_[origin.fingerprint & ~protocol::WriteOrigin::kNoEffectBit];
-    entry = {origin.connection_id, now, entry.GetTimeOfOthers(origin.connection_id)};
+    newer_[origin.fingerprint & ~protocol::WriteOrigin::kNoEffectBit].AddWrite(origin.connection_id,
+                                                                               now);
+    Entry& summary = newer_summary_[origin.GetSource() % kSourceGroupCount];
+    summary.AddWrite(origin.connection_id, std::max(now, summary.time));
   }
   // Records that writes through `time` may be missing.
   void RecordGap(Instant time) { gap_end_time_ = std::max(gap_end_time_, time); }
-  Instant GetGapEndTime() const { return gap_end_time_; }
+  // Returns the time through which FindTimeOfOthers(origin) may miss a write.
+  Instant GetGapEndTime(const protocol::WriteOrigin& origin) const {
+    const Entry& summary = dropped_summary_[origin.GetSource() % kSourceGroupCount];
+    return std::max(gap_end_time_, summary.GetTimeOfOthers(origin.connection_id));
+  }
 
   // Returns when another connection last sent the write of `origin`, or Instant::min().
   Instant FindTimeOfOthers(const protocol::WriteOrigin& origin) const {
@@ -46,18 +52,24 @@ class RecentWrites {
  private:
   struct Entry {
     Instant GetTimeOfOthers(uint64_t id) const { return id == connection_id ? other_time : time; }
+    void AddWrite(uint64_t id, Instant now) { *this = {id, now, GetTimeOfOthers(id)}; }
 
     uint64_t connection_id = 0;
     Instant time = Instant::min();
     Instant other_time = Instant::min();  // Of the last write that was not from `connection_id`.
   };
   using Generation = absl::flat_hash_map<uint64_t, Entry>;
+  // For each group of client addresses, one entry for all writes through the end of a generation.
+  static constexpr size_t kSourceGroupCount = 64;
+  using Summary = std::array<Entry, kSourceGroupCount>;
   static constexpr size_t kSlotBytes = sizeof(Generation::value_type) + 1;
 
   size_t generation_size_;
   Generation newer_;
   Generation older_;
-  Instant older_end_time_ = Instant::min();
+  Summary newer_summary_;
+  Summary older_summary_;
+  Summary dropped_summary_;
   Instant gap_end_time_ = Instant::min();
 };
 

@@ -58,7 +58,7 @@ bool ResendGuard::IsUnrelated(const WriteOperation& operation) {
   }
   // A resend that has overtaken a delayed write may already be forgotten.
   const Instant send_time = store_.GetPoller().GetMinSendTime(origin);
-  if (store_.GetRecentWrites().GetGapEndTime() > send_time &&
+  if (store_.GetRecentWrites().GetGapEndTime(origin) > send_time &&
       GetArrivalTime(operation) - kMinClientTimeout > send_time) {
     return false;
   }
@@ -117,8 +117,8 @@ ResendGuard::Finding ResendGuard::ExamineWrite(const WriteOperation& operation, 
   const ArrivedWrite write{origin, connection, GetArrivalTime(operation)};
   if (effect == WriteEffect::kChange) {
     const RecentWrites& recent = store_.GetRecentWrites();
-    finding.evidence =
-        CheckForLateAttempt(write, recent.FindTimeOfOthers(origin), recent.GetGapEndTime(), now);
+    finding.evidence = CheckForLateAttempt(write, recent.FindTimeOfOthers(origin),
+                                           recent.GetGapEndTime(origin), now);
   }
   // A probe starts only once the write is known to be no resend. The connections of its matches may
   // now be waiting for that probe.

@@ -22,7 +22,8 @@ void CheckWideIds(const MemoryFile& file, const std::string& contents) {
   for (size_t row = 0; row < reader->GetRowCount(); ++row) {
     std::array<uint64_t, 2> id{};
     reader->ReadIds(row, id);
-    SLOTKV_CHECK(AsBytes(id) == contents.substr(reader->GetHeader().data_offset + row * sizeof(id), sizeof(id)));
+    SLOTKV_CHECK(AsBytes(id) ==
+                 contents.substr(reader->GetHeader().data_offset + row * sizeof(id), sizeof(id)));
   }
 }
 

@@ -167,11 +167,22 @@ TEST(RecentWritesTest, KnowsEachWriteOrAGapThatCoversIt) {
     writes.AddWrite(MakeWrite(index, 1, 1), get_time(index));
     writes.AddWrite(MakeWrite(index, 2, 1), get_time(index));
   }
-  EXPECT_LT(writes.GetGapEndTime(), get_time(990));
+  EXPECT_LT(writes.GetGapEndTime(MakeWrite(0, 2, 2)), get_time(990));
   for (int64_t index = 0; index < 1000; ++index) {
-    EXPECT_GE(std::max(writes.FindTimeOfOthers(MakeWrite(index, 2, 2)), writes.GetGapEndTime()),
+    EXPECT_GE(std::max(writes.FindTimeOfOthers(MakeWrite(index, 2, 2)),
+                       writes.GetGapEndTime(MakeWrite(index, 2, 2))),
               get_time(index));
   }
+}
+
+TEST(RecentWritesTest, ForgottenWritesOfAConnectionAreAGapOnlyForOthers) {
+  RecentWrites writes(4 * kKiB);
+  writes.AddWrite(MakeWrite(0, 2, 1), kStartTime);
+  for (int64_t index = 1; index < 1000; ++index) {
+    writes.AddWrite(MakeWrite(index, 1, 1), kStartTime + index * 1ms);
+  }
+  EXPECT_EQ(writes.GetGapEndTime(MakeWrite(0, 1, 2)), kStartTime);
+  EXPECT_GT(writes.GetGapEndTime(MakeWrite(0, 2, 2)), kStartTime + 900ms);
 }
 
 TEST(ResendRulesTest, WriteAwaitsOnlyTheRepliesOfEarlierWrites) {
