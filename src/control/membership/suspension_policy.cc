@@ -31,6 +31,8 @@ constexpr Duration kMinRelapseDuration = std::chrono::milliseconds(350);
 constexpr Duration kMaxCatchUpDelay = std::chrono::milliseconds(200);
 // A voter with a shorter delay is better off than a node that trails.
 constexpr Duration kMaxSoundDelay = std::chrono::milliseconds(100);
+// A mean wait for the processor from which that can explain why a node trails.
+constexpr Duration kMinCpuBoundDelay = std::chrono::milliseconds(20);
 
 // By protocol::Resource.
 constexpr std::array kSlownessImpairments = {Impairment::kSlowCpu, Impairment::kSlowDisk,
@@ -96,6 +98,8 @@ void SuspensionPolicy::RecordReport(const SlotMap& map, Member origin,
   record.has_stuck_slot.Record(report.stuck_slot.has_value(), now);
   // The delays still enter the baseline of the other nodes.
   delay_scores_.RecordDelays(map, origin, report.delays, activity_.HasHighLoad(now), now);
+  record.is_cpu_bound.Record(
+      delay_scores_.GetMeanDelay(origin, protocol::kCpu, now) >= kMinCpuBoundDelay, now);
   if (IsDelayExpected(map, origin, now)) delay_scores_.ClearScores(origin.node);
   // A suspended node leads only by an outdated map.
   if (!map.IsLive(origin)) return;
@@ -216,9 +220,14 @@ void SuspensionPolicy::UpdateNodeState(SlotMap& map, const LoadTable::Entries& l
                         is_on_probation ? record.suspension_cause : Impairment::kNone},
                        {}, GetCauseRank);
   // Overloading the other voters would delay more requests than a node that is merely slow does.
-  const bool is_needed = !is_on_probation && !is_inherited && IsSlowness(cause) &&
-                         record.CountTrailingReports(now) == 0 &&
-                         !HaveVotersSpareCapacity(map, loads, member.node);
+  const bool would_overload = IsSlowness(cause) && record.CountTrailingReports(now) == 0 &&
+                              !HaveVotersSpareCapacity(map, loads, member.node);
+  // The cause would be kSlowCpu if only this node lacked processor time, so the others do too.
+  const bool trails_by_load =
+      cause == Impairment::kTrailing &&
+      now - record.trailing_start_time < kUnsuspendedNamingDelay &&
+      (record.is_cpu_bound.Get(now) || activity_.IsReconfiguring(member.node, now));
+  const bool is_needed = !is_on_probation && !is_inherited && (would_overload || trails_by_load);
   if (cause == Impairment::kNone || is_needed || !CanSuspend(map, member, cause, now) ||
       SLOTKV_PLANTED_BUG("keep_impaired_voter")) {
     info.state = NodeState::kUp;

@@ -66,6 +66,7 @@ class SuspensionPolicy {
     Instant shortage_start_time;
     RecentPeak<bool> is_nearly_full;
     RecentPeak<bool> refuses_replicas;
+    RecentPeak<bool> is_cpu_bound;
     RecentPeak<bool> has_stuck_slot;
     bool is_marked_stuck = false;
     std::optional<protocol::Resource> slow_resource;

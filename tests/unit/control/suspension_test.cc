@@ -146,6 +146,14 @@ TEST_F(SuspensionTest, SharedSlownessChangesNothing) {
   EXPECT_EQ(cluster_.ReadMap().version, version);
 }
 
+TEST_F(SuspensionTest, NodeOfASaturatedClusterMayTrailForSeconds) {
+  SetHealth({0, 1, 2}, {.delays = {40ms}});
+  cluster_.world.RunFor(1s);
+  SetHealth({0, 2}, {.delays = {40ms}, .trailing_nodes = {1}});
+  EXPECT_FALSE(cluster_.WaitForFailover(1, 11500ms));
+  ExpectSuspension(1, Impairment::kTrailing);
+}
+
 TEST_F(SuspensionTest, EndsOfALinkThatKeepTrailingAreNamed) {
   SetHealth({0}, {.trailing_nodes = {1}});
   SetHealth({1}, {.trailing_nodes = {0}});

@@ -1,1 +1,1 @@
-slotkv_add_test(server_test slotkv_server slotkv_server_config slotkv_simulation_metadata)
+slotkv_add_test(server_test slotkv_server slotkv_server_config slotkv_simulation_cluster)
