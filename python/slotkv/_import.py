@@ -44,7 +44,7 @@ class Import:
     initializer: Initializer = None
     optimizer: Optimizer = None
     ttl: TimeToLive = None
-    id_bytes: int | None = None  # By default, that of the first batch.
+    id_bytes: int | None = None  # By default, that of the first ID.
 
     def __post_init__(self) -> None:
         if self.restart and self.resume:
@@ -54,6 +54,7 @@ class Import:
         if hasattr(self.batches, "shape"):
             raise TypeError("batches must be an iterable of batches; for one array, pass [rows]")
         self._first_id = np.uint64(int(_arrays.convert_ids(operator.index(self.first_id))) % 2**64)
+        self._should_infer_id_bytes = self.id_bytes is None
         self._schema: _native.TableInfo | None = None
         self._chunks: Iterator[tuple[bytes, bytes]] = iter(())
         self._first_chunk: tuple[bytes, bytes] | None = None
@@ -129,9 +130,9 @@ class Import:
             raise ValueError(f"rows has shape {rows.shape}; expected (row_count, dimension)")
         if ids is None:
             ids = np.arange(first_row, first_row + len(rows), dtype=np.uint64) + self._first_id
-        if self.id_bytes is None:
+        if self.id_bytes is None or (self._should_infer_id_bytes and first_row == 0):
             ids, self.id_bytes = _arrays.infer_id_bytes(ids)
-        if self._schema is None:
+        if self._schema is None or self._schema.options[3] != self.id_bytes:
             options = encode_options(self.initializer, self.optimizer, self.ttl, self.id_bytes)
             self._schema = _native.TableInfo(
                 self.name, get_dtype_name(rows.dtype), rows.shape[1], 0, options

@@ -48,7 +48,8 @@ def test_every_form_of_ids_names_the_same_rows(client, wide_table, table_name, f
     rows, found = wide_table.get_rows(ID_FORMS[form])
     assert found.tolist() == [True] * len(IDS) and np.array_equal(rows, ROWS)
     ids = ID_FORMS[form]
-    imported = client.import_batches(table_name, [(ids[:2], ROWS[:2]), (ids[2:], ROWS[2:])])
+    batches = [([], ROWS[:0]), (ids[:2], ROWS[:2]), (ids[2:], ROWS[2:])]
+    imported = client.import_batches(table_name, batches)
     assert imported.id_bytes == 16 and read_contents(imported) == CONTENTS
 
 

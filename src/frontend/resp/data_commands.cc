@@ -80,8 +80,9 @@ void ExecuteGetRows(CommandCall& call) {
     return call.reply.AddError(fmt::format("ERR a batch of {} rows exceeds the limit of {} rows",
                                            ids.size(), protocol::kMaxBatchKeys));
   }
-  const size_t word_count =
-      protocol::ParseRowId(ids.front()).value_or(protocol::RowId()).word_count;
+  // The longest decimal ID has 20 characters.
+  const protocol::RowId likely_id{.word_count = ids.front().size() > 24 ? 2U : 1U};
+  const size_t word_count = protocol::ParseRowId(ids.front()).value_or(likely_id).word_count;
   for (const std::string_view text : ids) {
     if (const auto id = protocol::ParseRowId(text); id && id->word_count == word_count) continue;
     return call.reply.AddError(fmt::format("ERR row ID '{}' is not {}", EscapeArgument(text),
