@@ -44,6 +44,7 @@ enum class Status : uint8_t {
   kSuperseded,        // Only for an import or restore: another run has taken over.
   kResultOutOfRange,  // The result of a row update is not finite, or overflows the table's dtype.
   kTableReplaced,     // Another version of the table is published, and this one is read-only.
+  kCursorExpired,     // The changes after a cursor are no longer available; see changes.h.
 };
 
 // Returns a sentence that describes `status` and names the limit, if any.

@@ -4,6 +4,7 @@ from slotkv._dtypes import BFLOAT16, convert_to_bfloat16, convert_to_float32
 from slotkv._native import VERSION
 from slotkv._session import TlsOptions
 from slotkv.async_client import AsyncClient
+from slotkv.changes import Changes
 from slotkv.client import Client
 from slotkv.errors import (
     AuthenticationError,
@@ -12,6 +13,7 @@ from slotkv.errors import (
     ClusterFullError,
     ConflictError,
     ConnectError,
+    CursorExpiredError,
     Error,
     ImportFailedError,
     InvalidRequestError,
@@ -42,11 +44,13 @@ __all__ = [
     "BFLOAT16",
     "AuthenticationError",
     "CatalogError",
+    "Changes",
     "Client",
     "ClientClosedError",
     "ClusterFullError",
     "ConflictError",
     "ConnectError",
+    "CursorExpiredError",
     "Error",
     "ImportFailedError",
     "InvalidRequestError",

@@ -123,6 +123,23 @@ class Scan:
         self, __connection: Connection, __timeout: float | None, __info: TableInfo
     ) -> tuple[int, bytearray, bytearray]: ...
 
+class RowStream:
+    def __init__(
+        self,
+        __connection: Connection,
+        __info: TableInfo,
+        __cluster_id: bytes,
+        __since: bytes,
+        __until: bytes | None,
+    ) -> None: ...
+    def is_done(self) -> bool: ...
+    def count_accumulators(self) -> int: ...
+    def read_rows(
+        self, __timeout: float | None
+    ) -> tuple[int, bytes, bytearray, bytearray, bytearray, bytearray, bytearray]: ...
+
+def take_cut(__connection: Connection, __timeout: float | None) -> tuple[int, str, bytes]: ...
+
 class ImportOptions:
     def __init__(
         self,

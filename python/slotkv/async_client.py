@@ -7,7 +7,7 @@ from typing import Any
 
 from numpy.typing import ArrayLike, DTypeLike
 
-from slotkv import _requests
+from slotkv import _requests, changes
 from slotkv._arrays import Ids
 from slotkv._client_base import ClientBase, ValueAndExpiry, VersionState
 from slotkv._import import Import
@@ -116,6 +116,9 @@ class AsyncClient(ClientBase):
     ) -> AsyncIterator[bytes]:
         pages = self._scan_pages(_requests.copy_bytes(prefix), False, timeout)
         return (key async for entries in iterate_in_thread(pages) for key, _ in entries)
+
+    async def take_cut(self, *, timeout: float | None = None) -> bytes:
+        return await read_in_thread(partial(changes.take_cut, self._session), timeout)
 
     @defer_errors
     def get_rows(

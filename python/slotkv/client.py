@@ -5,7 +5,7 @@ from typing import Any
 
 from numpy.typing import ArrayLike, DTypeLike
 
-from slotkv import _requests
+from slotkv import _requests, changes
 from slotkv._arrays import Ids
 from slotkv._client_base import ClientBase, ValueAndExpiry, VersionState
 from slotkv._import import Import
@@ -115,6 +115,13 @@ class Client(ClientBase):
         """Like scan(), without the values."""
         pages = self._scan_pages(_requests.copy_bytes(prefix), False, timeout)
         return (key for entries in pages for key, _ in entries)
+
+    def take_cut(self, *, timeout: float | None = None) -> bytes:
+        """Returns a cursor for Table.read_changes() that is one point in time of all tables.
+
+        No write after the cut was visible before a write up to the cut began.
+        """
+        return changes.take_cut(self._session, timeout)
 
     def get_rows(
         self, requests: Iterable[tuple[Table, Ids]], timeout: float | None = None

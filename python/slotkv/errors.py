@@ -35,6 +35,7 @@ class Status(enum.IntEnum):
     SUPERSEDED = 22
     RESULT_OUT_OF_RANGE = 23
     TABLE_REPLACED = 24
+    CURSOR_EXPIRED = 25
 
 
 class Error(Exception):
@@ -122,6 +123,10 @@ class TableReplacedError(RequestError):
     """Another version of the table is published, and this handle's is read-only."""
 
 
+class CursorExpiredError(RequestError):
+    """The changes after a cursor are no longer available. Take a cut, and then scan the rows."""
+
+
 class RowSizeError(RequestError):
     """The value of a row's key does not have the table's row size."""
 
@@ -150,6 +155,7 @@ _ERROR_CLASSES: dict[int, type[RequestError]] = {
     Status.CANCELLED: ClientClosedError,
     Status.TABLE_DROPPED: TableDroppedError,
     Status.TABLE_REPLACED: TableReplacedError,
+    Status.CURSOR_EXPIRED: CursorExpiredError,
     Status.ROW_SIZE_MISMATCH: RowSizeError,
     Status.RESULT_OUT_OF_RANGE: ResultOutOfRangeError,
     Status.WRONG_CLUSTER: WrongClusterError,

@@ -8,7 +8,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from slotkv import _arrays, _native, training
+from slotkv import _arrays, _native, changes, training
 from slotkv._arrays import Ids
 from slotkv._dtypes import get_dtype
 from slotkv._requests import (
@@ -193,6 +193,13 @@ class _TableBase:
                 row_array = np.frombuffer(rows, self._dtype).reshape(-1, self._dimension)
                 yield np.frombuffer(ids, self._id_dtype), row_array
 
+    def _read_changes(
+        self, since: bytes, until: bytes | None, timeout: float | None
+    ) -> Iterator[changes.Changes]:
+        return changes.read_changes(
+            self._session, self._info, self._id_dtype, self._cluster_id, since, until, timeout
+        )
+
 
 class Table(_TableBase):
     """A table of a Client. It is thread-safe, can be pickled, and works after a fork.
@@ -262,6 +269,16 @@ class Table(_TableBase):
         """Yields all rows as batches of (ids, rows), with the guarantees of Client.scan()."""
         return self._scan_rows(timeout)
 
+    def read_changes(
+        self, since: bytes, until: bytes | None = None, *, timeout: float | None = None
+    ) -> Iterator[changes.Changes]:
+        """Yields the changes after the cursor `since`, through `until` or else the present.
+
+        A cursor is from Client.take_cut() or Changes.cursor. A batch may be empty. It raises
+        CursorExpiredError if the nodes no longer have some of the changes.
+        """
+        return self._read_changes(since, until, timeout)
+
 
 class AsyncTable(_TableBase):
     """A table of an AsyncClient. Its methods are those of Table, as coroutines."""
@@ -317,6 +334,11 @@ class AsyncTable(_TableBase):
 
     def scan_rows(self, *, timeout: float | None = None) -> AsyncIterator[IdsAndRows]:
         return iterate_in_thread(self._scan_rows(timeout))
+
+    def read_changes(
+        self, since: bytes, until: bytes | None = None, *, timeout: float | None = None
+    ) -> AsyncIterator[changes.Changes]:
+        return iterate_in_thread(self._read_changes(since, until, timeout))
 
 
 def _locate_error(

@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "calls.h"
+#include "changes.h"
 #include "client/core/fork_count.h"
 #include "completion_queue.h"
 #include "connection.h"
@@ -256,6 +257,21 @@ void DefineScan(py::module_& module) {
       });
 }
 
+void DefineChanges(py::module_& module) {
+  module.def("take_cut", [](Connection& connection, std::optional<double> timeout) {
+    return TakeEncodedCut(connection, ConvertTimeout(timeout));
+  });
+  py::class_<RowStream>(module, "RowStream")
+      .def(py::init<Connection&, const TableInfo&, std::string_view, std::string_view,
+                    std::optional<std::string_view>>(),
+           py::keep_alive<1, 2>())
+      .def("is_done", &RowStream::IsDone)
+      .def("count_accumulators", &RowStream::CountAccumulators)
+      .def("read_rows", [](RowStream& self, std::optional<double> timeout) {
+        return self.ReadRows(ConvertTimeout(timeout));
+      });
+}
+
 }  // namespace
 
 PYBIND11_MODULE(_native, module) {
@@ -268,6 +284,7 @@ PYBIND11_MODULE(_native, module) {
   DefineConnection(module);
   DefineCalls(module);
   DefineScan(module);
+  DefineChanges(module);
   DefineVersions(module);
   DefineImport(module);
 }

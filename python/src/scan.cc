@@ -6,6 +6,10 @@ namespace slotkv::python {
 
 namespace py = pybind11;
 
+py::bytearray ConvertIds(std::span<const uint64_t> ids) {
+  return {reinterpret_cast<const char*>(ids.data()), ids.size_bytes()};
+}
+
 Status Scan::ReadPages(Scanner& scanner, Client::Timeout timeout) {
   Status status = Status::kOk;
   RunWithoutGil([&] { status = scanner.ReadPages(timeout); });
@@ -41,9 +45,7 @@ py::tuple Scan::ReadRows(Connection& connection, Client::Timeout timeout, const 
       }
     }
   });
-  const py::bytearray id_bytes(reinterpret_cast<const char*>(ids.data()),
-                               ids.size() * sizeof(uint64_t));
-  return py::make_tuple(static_cast<int>(status), id_bytes, py::bytearray(rows));
+  return py::make_tuple(static_cast<int>(status), ConvertIds(ids), py::bytearray(rows));
 }
 
 }  // namespace slotkv::python

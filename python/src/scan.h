@@ -7,6 +7,8 @@
 
 namespace slotkv::python {
 
+pybind11::bytearray ConvertIds(std::span<const uint64_t> ids);
+
 // A scan of all slots. It is bound to no connection, so it can continue in a forked child.
 // Threads: one at a time; every method requires the GIL.
 class Scan {

@@ -144,6 +144,8 @@ void Core::RecycleOperation(Operation& operation) {
       return catalog_path_.Recycle(static_cast<CatalogOperation&>(operation));
     case OperationType::kScan:
       return scan_path_.Recycle(static_cast<PendingScan&>(operation));
+    case OperationType::kStream:
+      return stream_path_.Recycle(static_cast<StreamOperation&>(operation));
     case OperationType::kPut:
     case OperationType::kDelete:
       return write_path_.Recycle(static_cast<PendingWrite&>(operation));

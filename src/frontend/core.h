@@ -19,6 +19,7 @@
 #include "frontend/monitoring/request_monitor.h"
 #include "frontend/node_state.h"
 #include "frontend/resp/led_slots.h"
+#include "frontend/stream/stream_path.h"
 #include "io/loop/deferred_call.h"
 #include "protocol/resp_request.h"
 
@@ -44,6 +45,7 @@ class alignas(kCacheLineBytes) Core {
   ReadPath& GetReadPath() { return read_path_; }
   WritePath& GetWritePath() { return write_path_; }
   ScanPath& GetScanPath() { return scan_path_; }
+  StreamPath& GetStreamPath() { return stream_path_; }
   CatalogPath& GetCatalogPath() { return catalog_path_; }
   const protocol::TableView& GetTables() const {
     return node_.context.write_sinks[loop_.GetIndex()]->GetTables();
@@ -127,6 +129,7 @@ class alignas(kCacheLineBytes) Core {
   ReadPath read_path_;
   WritePath write_path_;
   ScanPath scan_path_{*this};
+  StreamPath stream_path_{*this};
   CatalogPath catalog_path_{*this};
   ForwardingLinks forwarding_links_{*this};
   FetchLinks fetch_links_{*this};

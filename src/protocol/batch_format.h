@@ -22,6 +22,7 @@ enum class FrameType : uint8_t {
   kGetWithExpiry = 6,
   kReadCatalog = 7,    // Body: a CatalogQuery.
   kChangeCatalog = 8,  // Body: a ClientCommand.
+  kStream = 9,         // Body: `item_count` times a StreamItem.
 
   kHelloReply = 129,    // Body: HelloReply and the cluster's ID.
   kRoutes = 130,        // Body: an encoded RoutingTable, or nothing if the server's is not newer.

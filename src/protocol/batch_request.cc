@@ -4,6 +4,7 @@
 
 #include "protocol/catalog/catalog_request.h"
 #include "protocol/scan_format.h"
+#include "protocol/stream_format.h"
 
 namespace slotkv::protocol {
 
@@ -30,7 +31,7 @@ std::optional<FrameError> CheckRequestHeader(const FrameHeader& header) {
                                   header.version, kBatchVersion),
                       true};
   }
-  if (header.type < FrameType::kHello || header.type > FrameType::kChangeCatalog) {
+  if (header.type < FrameType::kHello || header.type > FrameType::kStream) {
     return FrameError{ErrorCode::kMalformed,
                       fmt::format("frame type {} is not a request", static_cast<int>(header.type))};
   }
@@ -77,6 +78,9 @@ std::optional<FrameError> CheckRequestBody(const FrameHeader& header, std::strin
       break;
     case FrameType::kScan:
       for (size_t index = 0; index < header.item_count; ++index) ReadScanItem(reader);
+      break;
+    case FrameType::kStream:
+      for (size_t index = 0; index < header.item_count; ++index) ReadStreamItem(reader);
       break;
     case FrameType::kGetRoutes:
       reader.ReadFixed<MapVersion>();

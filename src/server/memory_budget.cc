@@ -7,6 +7,7 @@
 
 #include "frontend/connection/memory_limits.h"
 #include "replication/clock/slot_clock_table.h"
+#include "replication/write/cut_gate.h"
 #include "storage/slot_table.h"
 
 namespace slotkv::server {
@@ -75,6 +76,8 @@ absl::StatusOr<MemoryBudget> DivideMemory(const NodeOptions& options, size_t cor
   budget.margin_bytes += frontend::GetForwardedMemoryBytes(budget.frontend_bytes);
   // Only slots with expiring keys use theirs. Simulated nodes have no overhead, and few slots.
   budget.margin_bytes += std::min(kSlotClockBytes, options.process_overhead_bytes);
+  budget.margin_bytes +=
+      std::min(replication::CutGate::kMemoryBytes, options.process_overhead_bytes);
   return budget;
 }
 

@@ -44,8 +44,10 @@ class LogPartition final : public Partition, public RecordSource {
   uint32_t CommitNextEntry(SlotId slot, CachePriority priority, uint64_t expired_by_ms) override;
 
   void ReadRetainedEntries(SlotId slot, Sequence first_sequence, size_t max_bytes,
-                           Callback<void(std::span<const protocol::LogEntry>)> on_done) override {
-    slot_reader_.ReadRetainedEntries(slot, first_sequence, max_bytes, std::move(on_done));
+                           Callback<void(std::span<const protocol::LogEntry>)> on_done,
+                           ReadPriority priority) override {
+    slot_reader_.ReadRetainedEntries(slot, first_sequence, max_bytes, GetIoClass(priority),
+                                     std::move(on_done));
   }
   std::optional<LogCursor> FindLogCursor(SlotId slot, Sequence sequence) const override {
     return log_reader_.FindLogCursor(slot, sequence);
@@ -54,8 +56,8 @@ class LogPartition final : public Partition, public RecordSource {
   uint64_t CountLogBytes(LogCursor cursor) const override {
     return log_reader_.CountLogBytes(cursor);
   }
-  void ReadLog(LogCursor cursor, LogCallback on_done) override {
-    log_reader_.ReadLog(cursor, std::move(on_done));
+  void ReadLog(LogCursor cursor, LogCallback on_done, ReadPriority priority) override {
+    log_reader_.ReadLog(cursor, GetIoClass(priority), std::move(on_done));
   }
   void ScanSlot(SlotId slot, ScanCursor cursor, ScanSource source, ScanCallback on_done) override {
     slot_reader_.ScanSlot(slot, cursor, source, std::move(on_done));
@@ -109,6 +111,9 @@ class LogPartition final : public Partition, public RecordSource {
   }
 
  private:
+  static IoClass GetIoClass(ReadPriority priority) {
+    return priority == ReadPriority::kClient ? IoClass::kScan : IoClass::kRejoin;
+  }
   void Poll();
   // Ends the log's current segment early if it is due for scrubbing or has corrupt bytes.
   void SwitchSegmentIfRequested();

@@ -55,10 +55,14 @@ struct CorruptRecord {
 };
 
 // A position in the partition's log, for Partition::ReadLog(). The default is its beginning.
+// From any other address, a read continues at the next group commit.
 struct LogCursor {
   uint64_t address = 0;
   uint32_t batch_bytes = 0;  // The size of the group commit at `address`, or zero if unknown.
 };
+
+// A read for a client yields to lookups, catch-up and cleaning.
+enum class ReadPriority : uint8_t { kReplication, kClient };
 
 struct SlotEntry {
   SlotId slot = 0;
@@ -195,7 +199,8 @@ class Partition {
   // `max_bytes` at most. They are valid during `on_done`. It gets none if the first is no longer
   // retained, or if the slot was replaced or dropped meanwhile.
   virtual void ReadRetainedEntries(SlotId slot, Sequence first_sequence, size_t max_bytes,
-                                   Callback<void(std::span<const protocol::LogEntry>)> on_done) = 0;
+                                   Callback<void(std::span<const protocol::LogEntry>)> on_done,
+                                   ReadPriority priority = ReadPriority::kReplication) = 0;
 
   // Returns a cursor at or shortly before the entry `sequence` of `slot`, if that is retained.
   virtual std::optional<LogCursor> FindLogCursor(SlotId slot, Sequence sequence) const = 0;
@@ -207,7 +212,8 @@ class Partition {
   // A slot's sequences increase, but can have gaps: an entry is omitted if it has been cleaned,
   // precedes the recovery, spans group commits, or has the sequence of a discarded one.
   using LogCallback = Callback<void(const LogReadResult&)>;
-  virtual void ReadLog(LogCursor cursor, LogCallback on_done) = 0;
+  virtual void ReadLog(LogCursor cursor, LogCallback on_done,
+                       ReadPriority priority = ReadPriority::kReplication) = 0;
 
   // Reads the next part of the committed contents of `slot`, as puts of at most kMaxEntryBytes in
   // total and typically 16 KiB. Each value was current at some time during the call. `on_done` gets

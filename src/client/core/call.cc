@@ -102,6 +102,7 @@ void Batch::SetAllStatuses(Status status) const {
     ValidateScanItem(*scan_options, item);
     item.status = status;
   }
+  for (StreamRequest& request : stream_requests) request.status = status;
   if (catalog_request != nullptr) catalog_request->status = status;
 }
 
@@ -123,6 +124,12 @@ void Call::Start(const Batch& batch, std::vector<ItemIndex>& hash_table) {
     }
   } else if (IsScan()) {
     AddScans();
+  } else if (IsStream()) {
+    for (const StreamRequest& request : batch.stream_requests) {
+      items_.push_back({.encoded_size = static_cast<uint32_t>(request.item.size()),
+                        .slot = request.slot,
+                        .is_unfinished = true});
+    }
   } else if (IsCatalogRequest()) {
     items_.assign(1, {.encoded_size = static_cast<uint32_t>(GetCatalogRequest().body.size()),
                       .is_unfinished = true});
@@ -261,6 +268,10 @@ void Call::Finish(ItemIndex index, Status status) {
                                  (status == Status::kTimeout || status == Status::kCancelled ||
                                   status == Status::kWrongCluster);
     GetCatalogRequest().status = may_take_effect ? Status::kUnknownOutcome : status;
+    return;
+  }
+  if (IsStream()) {
+    GetStreamRequest(index).status = status;
     return;
   }
   if (IsWrite() && status != Status::kOk && status != Status::kConditionFailed &&

@@ -27,7 +27,18 @@ struct CatalogRequest {
   protocol::CatalogReply reply;  // The latest. With kOk, its status is not kUnavailable.
 };
 
-// What a caller submits. It has gets, writes, scans or a catalog request, and only one of them.
+// One item of a kStream frame. Repeating it does no harm.
+struct StreamRequest {
+  SlotId slot = 0;
+  NodeId node = kNoNode;  // kNoNode: the leader of `slot`.
+  std::string item;
+  Status status = Status::kOk;
+  std::string result;
+  Instant reply_time;
+};
+
+// What a caller submits. It has only one of gets, writes, scans, stream requests and a catalog
+// request.
 struct Batch {
   std::span<GetItem> gets;
   std::span<WriteItem> writes;
@@ -35,6 +46,7 @@ struct Batch {
   std::span<ExpiryTime> expiry_times;  // Empty, or receives the expiry time of each get.
   std::span<ScanItem> scans;
   const ScanOptions* scan_options = nullptr;
+  std::span<StreamRequest> stream_requests;
   CatalogRequest* catalog_request = nullptr;
   bool has_row_keys = false;  // If so, nodes refuse the gets or writes of a dropped table.
   protocol::WriterToken writer_token = 0;  // If not zero, nodes refuse writes once it is revoked.
@@ -42,7 +54,8 @@ struct Batch {
   protocol::RowUpdate row_update;
 
   size_t GetItemCount() const {
-    return gets.size() + writes.size() + scans.size() + (catalog_request != nullptr ? 1 : 0);
+    return gets.size() + writes.size() + scans.size() + stream_requests.size() +
+           (catalog_request != nullptr ? 1 : 0);
   }
   void SetAllStatuses(Status status) const;
 };
@@ -116,12 +129,15 @@ class Call {
   bool IsWrite() const { return !batch_.writes.empty(); }
   bool IsGet() const { return !batch_.gets.empty(); }
   bool IsScan() const { return !batch_.scans.empty(); }
+  bool IsStream() const { return !batch_.stream_requests.empty(); }
+  StreamRequest& GetStreamRequest(ItemIndex index) const { return batch_.stream_requests[index]; }
   bool IsCatalogRequest() const { return batch_.catalog_request != nullptr; }
   CatalogRequest& GetCatalogRequest() const { return *batch_.catalog_request; }
   bool HasRowKeys() const { return batch_.has_row_keys; }
   protocol::FrameType GetFrameType() const {
     if (IsCatalogRequest()) return GetCatalogRequest().type;
     if (IsScan()) return protocol::FrameType::kScan;
+    if (IsStream()) return protocol::FrameType::kStream;
     if (IsWrite()) return protocol::FrameType::kWrite;
     return HasExpiryTimes() ? protocol::FrameType::kGetWithExpiry : protocol::FrameType::kGet;
   }

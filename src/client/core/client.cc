@@ -90,6 +90,9 @@ std::string_view DescribeStatus(Status status) {
     case Status::kResultOutOfRange:
       return "The result of the update is not finite, or overflows the table's dtype; the row is "
              "unchanged.";
+    case Status::kCursorExpired:
+      return "The changes after the cursor are no longer available; take a new cursor, and then "
+             "scan the rows.";
     case Status::kSuperseded:
       return "Another run has taken over, or the table was dropped; the write had no effect.";
   }

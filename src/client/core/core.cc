@@ -210,7 +210,9 @@ void Core::RouteItems(Call& call, Instant now) {
   if (call.IsCatalogRequest()) call.SetCatalogSlot(DrawCatalogSlot(now));
   std::erase_if(call.unrouted_items, [&](ItemIndex index) {
     if (!call.IsUnfinished(index)) return true;  // By a hedge.
-    NodeLink* const link = cluster_.FindLeaderLink(call.GetSlot(index));
+    const NodeId node = call.IsStream() ? call.GetStreamRequest(index).node : kNoNode;
+    NodeLink* const link =
+        node != kNoNode ? cluster_.FindLink(node) : cluster_.FindLeaderLink(call.GetSlot(index));
     if (link == nullptr) return false;
     if (!call.IsGet() || !link->HoldsItem(call, index)) link->AddItem(call, index);
     return true;

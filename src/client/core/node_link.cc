@@ -218,6 +218,10 @@ void NodeLink::QueueRequestFrame(const Request& request, Instant now) {
     }
   } else if (call.IsScan()) {
     for (const ItemIndex index : request.items) end = call.StoreScan(end, index);
+  } else if (call.IsStream()) {
+    for (const ItemIndex index : request.items) {
+      end = StoreBytes(end, call.GetStreamRequest(index).item);
+    }
   } else {
     for (const ItemIndex index : request.items) end = call.StoreGet(end, index);
   }
@@ -394,6 +398,10 @@ bool NodeLink::HandleResult(const Request& request, ItemIndex index, KeyStatus s
     case KeyStatus::kOk:
       if (call.IsWrite()) {
         FinishItem(call, index, Status::kOk);
+      } else if (call.IsStream()) {
+        call.GetStreamRequest(index).result = payload;
+        call.GetStreamRequest(index).reply_time = context_.environment.GetPollTime();
+        FinishItem(call, index, Status::kOk);
       } else if (call.IsScan()) {
         call.FinishWithPage(index, payload);
         if (call.IsFinished()) context_.observer.OnCallFinished(call);
@@ -404,7 +412,7 @@ bool NodeLink::HandleResult(const Request& request, ItemIndex index, KeyStatus s
       }
       return true;
     case KeyStatus::kNotFound:
-      if (call.IsWrite() || call.IsScan()) return false;
+      if (!call.IsGet()) return false;
       FinishItem(call, index, Status::kNotFound);
       return true;
     case KeyStatus::kMoved:

@@ -22,6 +22,7 @@ Role GetRequiredRole(protocol::FrameType type) {
     case kGet:
     case kGetWithExpiry:
     case kScan:
+    case kStream:
     case kReadCatalog:
       return Role::kReadOnly;
     case kWrite:

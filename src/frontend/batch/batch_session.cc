@@ -75,11 +75,12 @@ size_t BatchSession::ProcessInput(std::string_view input) {
       continue;
     }
     const std::string_view items = input.substr(offset, remaining_bytes_);
-    const size_t size = is_discarding_                      ? items.size()
-                        : header_.type == FrameType::kWrite ? ProcessWrites(items)
-                        : HasFrameExpired()                 ? RefuseReads(items)
-                        : header_.type == FrameType::kScan  ? ProcessScans(items)
-                                                            : ProcessGets(items);
+    const size_t size = is_discarding_                       ? items.size()
+                        : header_.type == FrameType::kWrite  ? ProcessWrites(items)
+                        : header_.type == FrameType::kStream ? ProcessStreamItem(items)
+                        : HasFrameExpired()                  ? RefuseReads(items)
+                        : header_.type == FrameType::kScan   ? ProcessScans(items)
+                                                             : ProcessGets(items);
     remaining_bytes_ -= size;
     offset += size;
   }
@@ -111,8 +112,9 @@ void BatchSession::OnOperationDone(Operation& operation) {
   const auto entry = operation_counts_.find(operation.tag);
   if (--entry->second > 0) {
     const bool is_large_page =
-        operation.type == OperationType::kScan &&
-        static_cast<PendingScan&>(operation).page.size() >= kMinUndelayedPageBytes;
+        (operation.type == OperationType::kScan &&
+         static_cast<PendingScan&>(operation).page.size() >= kMinUndelayedPageBytes) ||
+        (operation.type == OperationType::kStream && !operation.is_held);
     return is_large_page ? FlushResults() : core_.ScheduleFlush(connection_);
   }
   operation_counts_.erase(entry);
@@ -395,6 +397,17 @@ size_t BatchSession::ProcessScans(std::string_view items) {
   return items.size() - reader.GetRemainder().size();
 }
 
+size_t BatchSession::ProcessStreamItem(std::string_view items) {
+  ByteReader reader(items);
+  const uint8_t flags = protocol::ReadStreamItem(reader).header.flags;
+  items.remove_suffix(reader.GetRemainder().size());
+  Operation* const operation = core_.GetStreamPath().StartItem(connection_, items, read_time_);
+  if (operation == nullptr) return 0;
+  AddOperation(*operation, item_index_++);
+  operation->needs_table_check = (flags & protocol::StreamItemHeader::kTableFlag) != 0;
+  return items.size();
+}
+
 bool BatchSession::HasFrameExpired() const {
   // BeginFrame() has checked the first items, so a small frame does not read the clock again.
   return item_index_ > 0 && core_.GetLoop().GetTime() >= deadline_;
@@ -591,6 +604,12 @@ BatchSession::Result BatchSession::GetResult(const Operation& operation) const {
       result.value = core_.GetTables().OmitOptimizerState(read.lookups.front().key, result.value);
     }
     return CheckTable(read, read.lookups.front().key, result);
+  }
+  if (operation.type == OperationType::kStream) {
+    const auto& stream = static_cast<const StreamOperation&>(operation);
+    return stream.status == ReadStatus::kReady
+               ? CheckTable(stream, stream.item.key_prefix, {KeyStatus::kOk, stream.result})
+               : GetReadResult(stream.status, {.slot = stream.item.header.slot}, stream.leader);
   }
   const auto& scan = static_cast<const PendingScan&>(operation);
   if (scan.status == ReadStatus::kReady) {

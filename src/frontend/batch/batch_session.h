@@ -31,6 +31,7 @@ class BatchSession final : public Session {
   size_t ProcessWrites(std::string_view items);
   size_t ProcessSingleWrite(std::string_view items);
   size_t ProcessScans(std::string_view items);
+  size_t ProcessStreamItem(std::string_view items);
   // Answers get or scan items with kUnavailable.
   size_t RefuseReads(std::string_view items);
   bool HasFrameExpired() const;

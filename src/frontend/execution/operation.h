@@ -36,6 +36,7 @@ enum class OperationType : uint8_t {
   kKeyCount,
   kPrimarySearch,
   kCatalog,
+  kStream,
 };
 
 constexpr bool IsKeyRead(OperationType type) { return type <= OperationType::kExists; }

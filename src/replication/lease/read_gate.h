@@ -12,6 +12,7 @@
 #include "replication/lease/lease_table.h"
 #include "replication/lease/read_time.h"
 #include "replication/quorum.h"
+#include "replication/write/cut_gate.h"
 
 namespace slotkv::replication {
 
@@ -88,6 +89,7 @@ class ReadGate {
   const FollowerGate& GetFollowerGate() const { return follower_gate_; }
   AppendTimeTable& GetAppendTimes() { return append_times_; }
   const AppendTimeTable& GetAppendTimes() const { return append_times_; }
+  CutGate& GetCutGate() { return cut_gate_; }
 
   void PrefetchRoute(SlotId slot) const { PrefetchLine(&routes_[slot]); }
   SlotRoute GetRoute(SlotId slot) const { return routes_[slot].load(); }
@@ -136,6 +138,7 @@ class ReadGate {
   std::array<std::atomic<Instant>, kSlotCount> expiries_{};
   AppendTimeTable append_times_;
   SlotClockTable slot_clocks_{leases_.GetPeerClocks()};
+  CutGate cut_gate_;
 };
 
 }  // namespace slotkv::replication

@@ -409,6 +409,11 @@ WriteDecision WriteAdmission::DecideWrite(Replica* replica, WriteOperation& oper
     SLOTKV_PROBE("replication.write_held_without_lease");
     return HoldAndPoll(*replica);
   }
+  if (CutGate& gate = read_gate_.GetCutGate();
+      gate.HasCut() &&
+      !gate.AdmitWrite(operation.slot, replica->GetLogState().last.sequence, now)) {
+    return HoldAndPoll(*replica);
+  }
 
   if (value_loader_.IsBlocked(operation)) return {Action::kLoadValue};
   WriteDecision decision = deduplicator_.Deduplicate(*replica, operation);

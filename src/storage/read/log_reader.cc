@@ -18,7 +18,12 @@ std::optional<LogCursor> LogReader::FindLogCursor(SlotId slot, Sequence sequence
   if (state == nullptr) return std::nullopt;
   const auto entries = retained_.Find(slots_.GetRetainedChain(*state), sequence, 1);
   if (entries.empty()) return std::nullopt;
-  return LogCursor{MakeLogAddress(entries.front().front().ordinal, 0)};
+  const Geometry& geometry = context_.geometry;
+  const auto [frame, ordinal] = entries.front().front();
+  const uint64_t offset =
+      frame.offset - geometry.GetSegmentOffset(geometry.GetSegmentIndex(frame.offset));
+  const uint64_t batch_offset = offset - std::min<uint64_t>(offset, geometry.max_batch_bytes);
+  return LogCursor{MakeLogAddress(ordinal, batch_offset - batch_offset % geometry.block_bytes)};
 }
 
 uint64_t LogReader::CountLogBytes(LogCursor cursor) const {
@@ -29,10 +34,11 @@ uint64_t LogReader::CountLogBytes(LogCursor cursor) const {
   return byte_count;
 }
 
-void LogReader::ReadLog(LogCursor cursor, Partition::LogCallback on_done) {
+void LogReader::ReadLog(LogCursor cursor, IoClass io_class, Partition::LogCallback on_done) {
+  cursor.address -= cursor.address % context_.geometry.block_bytes;  // A client may supply it.
   auto owner = std::make_unique<Read>(Read{cursor, std::move(on_done)});
   Read& read = *owner;
-  reader_.Submit({IoClass::kRejoin, [this, &read] { return SelectLocations(read); },
+  reader_.Submit({io_class, [this, &read] { return SelectLocations(read); },
                   [this, owner = std::move(owner)](std::span<const std::span<char>> results) {
                     FinishRead(*owner, results.empty() ? std::span<char>() : results.front());
                   }});

@@ -27,7 +27,7 @@ class LogReader {
     return {MakeLogAddress(retained_.GetOldestOrdinal(), 0)};
   }
   uint64_t CountLogBytes(LogCursor cursor) const;
-  void ReadLog(LogCursor cursor, Partition::LogCallback on_done);
+  void ReadLog(LogCursor cursor, IoClass io_class, Partition::LogCallback on_done);
 
  private:
   struct Read {

@@ -53,9 +53,10 @@ void SlotReader::Submit(IoClass io_class, Request request) {
 }
 
 void SlotReader::ReadRetainedEntries(SlotId slot, Sequence first_sequence, size_t max_bytes,
+                                     IoClass io_class,
                                      Callback<void(std::span<const protocol::LogEntry>)> on_done) {
-  Submit(IoClass::kRejoin, RetainedRead{slot, slots_.GetGeneration(slot), first_sequence, max_bytes,
-                                        std::move(on_done)});
+  Submit(io_class, RetainedRead{slot, slots_.GetGeneration(slot), first_sequence, max_bytes,
+                                std::move(on_done)});
 }
 
 void SlotReader::ScanSlot(SlotId slot, ScanCursor cursor, ScanSource source,

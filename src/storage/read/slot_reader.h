@@ -20,7 +20,7 @@ class SlotReader {
         hasher_(context.hash_secret),
         order_id_(ComputeKeyDigest("key order 2", context.hash_secret)[1] | 1) {}
 
-  void ReadRetainedEntries(SlotId slot, Sequence first_sequence, size_t max_bytes,
+  void ReadRetainedEntries(SlotId slot, Sequence first_sequence, size_t max_bytes, IoClass io_class,
                            Callback<void(std::span<const protocol::LogEntry>)> on_done);
   void ScanSlot(SlotId slot, ScanCursor cursor, ScanSource source, Partition::ScanCallback on_done);
   void QuerySlot(SlotId slot, ScanCursor cursor, const ScanQuery& query,

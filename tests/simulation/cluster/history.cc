@@ -15,6 +15,8 @@ using checker::OperationType;
 constexpr size_t kHotRegisterCount = 3;
 constexpr size_t kConditionalRegisterCount = 4;
 
+}  // namespace
+
 const std::string& GetHashTag(SlotId slot) {
   static const auto kTags = [] {
     std::array<std::string, kMaxUsedSlotCount> tags;
@@ -29,8 +31,6 @@ const std::string& GetHashTag(SlotId slot) {
   }();
   return kTags[slot];
 }
-
-}  // namespace
 
 History::History(RunContext& context)
     : context_(context),

@@ -9,6 +9,9 @@
 
 namespace slotkv::simulation {
 
+// Requires: `slot` is below kMaxUsedSlotCount.
+const std::string& GetHashTag(SlotId slot);
+
 // One key, or several keys of one slot that are only ever written together by MSET and DEL. If
 // those commands are atomic, a get of any of the keys is a get of one linearizable register.
 struct Register {

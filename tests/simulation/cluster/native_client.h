@@ -41,6 +41,8 @@ class NativeClient final : private client::Environment {
   void ScanSlot(const ScanOptions& options, ScanItem& item, BatchCallback on_done);
   // Only the items of `batch` receive statuses. They must stay valid until `on_done`.
   void SubmitUnrecordedBatch(const client::Batch& batch, BatchCallback on_done);
+  WriteId CreateWriteId() { return core_.CreateWriteId(); }
+  void CancelCalls() { core_.Cancel(); }  // Also all later ones.
 
  private:
   class StreamConnection;

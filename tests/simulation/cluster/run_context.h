@@ -14,6 +14,8 @@ namespace slotkv::simulation {
 struct RunContext {
   explicit RunContext(uint64_t seed)
       : world(seed), random(world.GetRandom()), scenario(DrawScenario(random)) {}
+  RunContext(uint64_t seed, const Scenario& fixed_scenario)
+      : world(seed), random(world.GetRandom()), scenario(fixed_scenario) {}
 
   // Fails the run. The first message is kept.
   void Fail(std::string message) {

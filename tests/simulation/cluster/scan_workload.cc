@@ -4,6 +4,7 @@
 
 #include "protocol/catalog/row_key.h"
 #include "tests/simulation/cluster/pipeline_client.h"
+#include "tests/simulation/cluster/stream_workload.h"
 
 namespace slotkv::simulation {
 namespace {
@@ -65,7 +66,7 @@ void ScanWorkload::HandlePage() {
     if ((context_.scenario.has_tables || context_.scenario.has_row_updates) &&
         protocol::DecodeRowKeyPrefix(entry.key) != 0)
       continue;
-    if (PipelineClient::OwnsKey(entry.key)) continue;
+    if (PipelineClient::OwnsKey(entry.key) || StreamWorkload::OwnsKey(entry.key)) continue;
     if (!matching_keys.contains(entry.key) || !returned_keys_.emplace(entry.key).second) {
       return context_.Fail(fmt::format("the scan of slot {} repeats or must not return key {}",
                                        item_.cursor.slot, entry.key));

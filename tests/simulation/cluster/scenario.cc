@@ -153,6 +153,12 @@ Scenario DrawScenario(Random& random) {
   scenario.has_row_updates = !scenario.MayFillNodes() && !scenario.has_growing_data &&
                              !scenario.has_mass_deletion && !scenario.has_leader_outages &&
                              random.DrawBool(scenario.has_cold_data ? 0.4 : 0.1);
+  scenario.has_streams = !scenario.StartsWithData() && !scenario.has_growing_data &&
+                         !scenario.has_hot_slot && random.DrawBool(0.06);
+  if (scenario.has_streams && scenario.must_stay_available) {
+    // The cleaner then leaves the log of the last second.
+    scenario.partition_disk_bytes = kMiB * (scenario.sector_bytes / 512);
+  }
   return scenario;
 }
 
@@ -175,6 +181,7 @@ std::string DescribeScenario(const Scenario& scenario) {
       {scenario.has_memory_loans, "memory loans"},
       {scenario.has_tables, "tables"},
       {scenario.has_row_updates, "row updates"},
+      {scenario.has_streams, "streams"},
       {scenario.has_versions, "versions"},
       {scenario.has_catalog_faults, "catalog faults"},
       {scenario.has_growing_data, "growing data"},

@@ -74,6 +74,7 @@ struct Scenario {
   bool has_leader_outages = false;  // LeaderOutages replaces the FaultInjector.
   bool has_tables = false;          // TableWorkloads run beside the other clients.
   bool has_row_updates = false;     // So does an UpdateWorkload.
+  bool has_streams = false;         // So does a StreamWorkload.
   bool has_versions = false;        // With `has_tables`: a VersionWorkload runs too.
   bool has_catalog_faults = false;  // CatalogFaults precede those of the FaultInjector.
   // The first client and the first node are guests of one host, so their clocks stop together.

@@ -12,6 +12,7 @@
 #include "tests/simulation/cluster/resend_trial.h"
 #include "tests/simulation/cluster/resp_client.h"
 #include "tests/simulation/cluster/scan_workload.h"
+#include "tests/simulation/cluster/stream_workload.h"
 #include "tests/simulation/cluster/table_workload.h"
 #include "tests/simulation/cluster/update_workload.h"
 #include "tests/simulation/cluster/version_workload.h"
@@ -234,6 +235,10 @@ class Simulation {
     if (context_.scenario.has_row_updates) {
       update_workload_.emplace(context_, ListNativeClients()).Start();
     }
+    if (context_.scenario.has_streams) {
+      stream_workload_.emplace(context_, history_, cluster_, only_fault_ == "forced_recovery")
+          .Start();
+    }
     scan_workload_.emplace(context_, history_, native_clients_.back()).Start();
     if (context_.scenario.has_catalog_faults && injector_.HasFaults()) {
       catalog_faults_.Start(context_.world.GetTime() + kCatalogFaultPeriod);
@@ -253,6 +258,7 @@ class Simulation {
     if (pipeline_client_) pipeline_client_->StopWorkload();
     scan_workload_->Stop();
     if (update_workload_) update_workload_->Stop();
+    if (stream_workload_) FinishStreams();
     FinishTableCycles();
     // Every time to live ends before the final crash moves a slot to another clock.
     if (context_.scenario.has_only_clock_skew) RunFor(seconds(4));
@@ -276,6 +282,14 @@ class Simulation {
         context_.Fail("without faults, no progress in " + workload.DescribeStep());
       }
     });
+  }
+
+  void FinishStreams() {
+    stream_workload_->Stop();
+    if (!WaitUntil([this] { return stream_workload_->IsIdle(); }, kLivenessTimeout) &&
+        !context_.HasFailed()) {
+      context_.Fail("without faults, a consumer cannot read the changes up to a cut");
+    }
   }
 
   void CheckUpdatedRows() {
@@ -379,6 +393,7 @@ class Simulation {
   std::optional<VersionWorkload> version_workload_;
   std::optional<PipelineClient> pipeline_client_;
   std::optional<UpdateWorkload> update_workload_;
+  std::optional<StreamWorkload> stream_workload_;
 };
 
 }  // namespace

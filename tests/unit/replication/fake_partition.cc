@@ -137,9 +137,10 @@ uint32_t FakePartition::CommitNextEntry(SlotId /*slot*/, storage::CachePriority 
   return ApplyMutations(disk_.contents, entry.mutations);
 }
 
-void FakePartition::ReadRetainedEntries(
-    SlotId /*slot*/, Sequence first_sequence, size_t /*max_bytes*/,
-    Callback<void(std::span<const protocol::LogEntry>)> on_done) {
+void FakePartition::ReadRetainedEntries(SlotId /*slot*/, Sequence first_sequence,
+                                        size_t /*max_bytes*/,
+                                        Callback<void(std::span<const protocol::LogEntry>)> on_done,
+                                        storage::ReadPriority /*priority*/) {
   callbacks_.emplace_back([this, first_sequence, on_done = std::move(on_done)]() mutable {
     std::vector<protocol::LogEntry> entries;
     if (first_sequence >= first_retained_sequence_ && disk_.entries.contains(first_sequence)) {
@@ -149,7 +150,8 @@ void FakePartition::ReadRetainedEntries(
   });
 }
 
-void FakePartition::ReadLog(storage::LogCursor cursor, LogCallback on_done) {
+void FakePartition::ReadLog(storage::LogCursor cursor, LogCallback on_done,
+                            storage::ReadPriority /*priority*/) {
   callbacks_.emplace_back([this, cursor, on_done = std::move(on_done)]() mutable {
     const auto next = disk_.entries.lower_bound(cursor.address);
     if (next == disk_.entries.end() || next->first > disk_.log.committed.sequence) {

@@ -90,7 +90,8 @@ class FakePartition final : public storage::Partition {
   uint32_t CommitNextEntry(SlotId slot, storage::CachePriority priority,
                            uint64_t expired_by_ms) override;
   void ReadRetainedEntries(SlotId slot, Sequence first_sequence, size_t max_bytes,
-                           Callback<void(std::span<const protocol::LogEntry>)> on_done) override;
+                           Callback<void(std::span<const protocol::LogEntry>)> on_done,
+                           storage::ReadPriority priority) override;
   // The address of a cursor is a sequence, and each read returns one entry.
   std::optional<storage::LogCursor> FindLogCursor(SlotId /*slot*/,
                                                   Sequence sequence) const override {
@@ -101,7 +102,8 @@ class FakePartition final : public storage::Partition {
   uint64_t CountLogBytes(storage::LogCursor /*cursor*/) const override {
     return disk_.entries.size();
   }
-  void ReadLog(storage::LogCursor cursor, LogCallback on_done) override;
+  void ReadLog(storage::LogCursor cursor, LogCallback on_done,
+               storage::ReadPriority priority) override;
   // Returns one key per call, with its value as of the call.
   void ScanSlot(SlotId slot, storage::ScanCursor cursor, storage::ScanSource source,
                 ScanCallback on_done) override;
