@@ -44,6 +44,7 @@ void SendQueue::Add(const std::shared_ptr<Socket>& socket, ByteQueue& output) {
     socket->new_output_.Append(output.GetContents());
     output.Consume(output.GetContents().size());
   }
+  socket->has_new_output_ = true;
   if (socket->state_ == Socket::State::kIdle) Enqueue(socket);
 }
 
@@ -89,8 +90,8 @@ void SendQueue::SendNext(Lock& lock) {
   ByteQueue& output = socket->current_output_;
   bool is_full = false;
   for (int send_count = 0; socket->state_ != Socket::State::kClosed; ++send_count) {
-    if (output.GetContents().empty()) std::swap(output, socket->new_output_);
-    if (output.GetContents().empty()) {
+    const bool is_drained = output.GetContents().empty();
+    if (is_drained && !socket->has_new_output_) {
       socket->state_ = Socket::State::kIdle;
       return;
     }
@@ -99,7 +100,12 @@ void SendQueue::SendNext(Lock& lock) {
       SetEvents(*socket, EPOLLIN | EPOLLOUT);
       return;
     }
+    if (is_drained) {
+      std::swap(output, socket->new_output_);
+      socket->has_new_output_ = false;
+    }
     lock.unlock();
+    if (is_drained && socket->encoder_ != nullptr) socket->encoder_->Encode(output);
     SendBytes(socket->GetDescriptor(), output);
     is_full = !output.GetContents().empty();
     lock.lock();

@@ -23,12 +23,21 @@ namespace slotkv::client {
 // Threads: every method is thread-safe.
 class SendQueue {
  public:
+  class Encoder {
+   public:
+    virtual ~Encoder() = default;
+    // Replaces `bytes`, which may be empty, by what the socket is to send for them.
+    virtual void Encode(ByteQueue& bytes) = 0;
+  };
+
   // A socket and its unsent output. Shared ownership keeps the descriptor from being
   // reused during a send().
   class Socket {
    public:
-    Socket(FileDescriptor descriptor, void* event_data)
-        : descriptor_(std::move(descriptor)), event_data_(event_data) {}
+    Socket(FileDescriptor descriptor, void* event_data, std::shared_ptr<Encoder> encoder = nullptr)
+        : descriptor_(std::move(descriptor)),
+          event_data_(event_data),
+          encoder_(std::move(encoder)) {}
     int GetDescriptor() const { return descriptor_.Get(); }
 
    private:
@@ -37,7 +46,9 @@ class SendQueue {
 
     const FileDescriptor descriptor_;
     void* const event_data_;
+    const std::shared_ptr<Encoder> encoder_;
     State state_ = State::kIdle;
+    bool has_new_output_ = false;  // It may be only in `encoder_`.
     ByteQueue new_output_;
     ByteQueue current_output_;  // Precedes `new_output_`. Its sender uses it without the mutex.
   };

@@ -18,8 +18,8 @@
 #include "base/secrets.h"
 #include "client/core/address_resolver.h"
 #include "client/core/open_ssl_guard.h"
+#include "client/core/shared_tls_session.h"
 #include "slotkv/client.h"
-#include "tls/client_session.h"
 
 namespace slotkv::client {
 namespace {
@@ -49,9 +49,6 @@ class alignas(kCacheLineBytes) TcpNetwork::TcpConnection final : public Connecti
     CloseSocket();
     std::erase(network_.failed_connections_, this);
     if (network_.dispatching_connection_ == this) network_.dispatching_connection_ = nullptr;
-    if (tls_ == nullptr) return;
-    const OpenSslGuard guard;
-    tls_.reset();
   }
 
   void PrefetchOutput() override {
@@ -59,17 +56,12 @@ class alignas(kCacheLineBytes) TcpNetwork::TcpConnection final : public Connecti
     PrefetchBytes<Access::kWrite>(output_.Reserve(kTypicalRequestBytes).data(),
                                   kTypicalRequestBytes);
     PrefetchObject<Access::kWrite>(socket_.get());
-    PrefetchObject<Access::kWrite>(tls_.get());
   }
   char* ReserveOutput(size_t size) override { return output_.Reserve(size).data(); }
   void CommitOutput(size_t size) override { output_.Commit(size); }
 
   void Flush() override {
-    if (!is_connected_) return;
-    ByteQueue& output = EncryptOutput();
-    if (output.GetContents().empty()) return;
-    network_.send_queue_.Add(socket_, output);
-    network_.has_new_output_ = true;
+    if (!output_.GetContents().empty()) QueueOutput();
   }
 
   // Uses only fields that Flush() does not change.
@@ -84,7 +76,7 @@ class alignas(kCacheLineBytes) TcpNetwork::TcpConnection final : public Connecti
       if (resolution_->is_done) ConnectToResolvedAddresses();
       return;
     }
-    if (!is_connected_) return SendFirstOutput();
+    if (!is_connected_) return FinishConnect();
     if ((events & ~EPOLLOUT) != 0) {
       network_.dispatching_connection_ = this;
       TcpNetwork& network = network_;
@@ -107,10 +99,10 @@ class alignas(kCacheLineBytes) TcpNetwork::TcpConnection final : public Connecti
   static constexpr size_t kMinReceiveBytes = 16 * kKiB;
   static constexpr size_t kMaxReceiveBytes = 256 * kKiB;
 
-  std::unique_ptr<tls::ClientSession> CreateTlsSession() const {
+  std::shared_ptr<SharedTlsSession> CreateTlsSession() const {
     if (!network_.tls_context_.has_value()) return nullptr;
     const OpenSslGuard guard;
-    return std::make_unique<tls::ClientSession>(network_.tls_context_->GetContext(), host_);
+    return std::make_shared<SharedTlsSession>(network_.tls_context_->GetContext(), host_);
   }
 
   void ConnectToResolvedAddresses() {
@@ -137,7 +129,7 @@ class alignas(kCacheLineBytes) TcpNetwork::TcpConnection final : public Connecti
       untried_addresses_.erase(untried_addresses_.begin());
       socket_ = std::make_shared<SendQueue::Socket>(
           FileDescriptor(socket(address.ai_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)),
-          this);
+          this, tls_);
       const int descriptor = socket_->GetDescriptor();
       const int enabled = 1;
       if (descriptor >= 0 &&
@@ -163,29 +155,22 @@ class alignas(kCacheLineBytes) TcpNetwork::TcpConnection final : public Connecti
     network_.Interrupt();
   }
 
-  // Returns the bytes for the socket.
-  ByteQueue& EncryptOutput() {
-    if (tls_ == nullptr) return output_;
-    const OpenSslGuard guard;
-    tls_->Write(output_.GetContents());
-    output_.Consume(output_.GetContents().size());
-    return tls_->GetSocketOutput();
+  void QueueOutput() {
+    if (!is_connected_) return;
+    network_.send_queue_.Add(socket_, output_);
+    network_.has_new_output_ = true;
   }
 
-  // The send() also returns the error of a failed connect().
-  void SendFirstOutput() {
-    ByteQueue& queue = EncryptOutput();
-    const std::string_view output = queue.GetContents();
-    const ssize_t size = send(socket_->GetDescriptor(), output.data(), output.size(), MSG_NOSIGNAL);
-    if (size < 0) {
+  void FinishConnect() {
+    // An empty send() returns the error of a failed connect(), or EAGAIN while it is in progress.
+    if (send(socket_->GetDescriptor(), "", 0, MSG_NOSIGNAL) < 0) {
       if (!IsErrnoTransient()) HandleFailure(DescribeErrno());
       return;
     }
-    queue.Consume(size);
     untried_addresses_.clear();
     is_connected_ = true;
     Watch(socket_->GetDescriptor(), EPOLLIN);
-    Flush();
+    QueueOutput();
   }
 
   // Returns the number of new bytes, 0 at the end of input, or a negated errno.
@@ -238,17 +223,16 @@ class alignas(kCacheLineBytes) TcpNetwork::TcpConnection final : public Connecti
 
   // Returns whether the connection works and has plaintext input.
   bool DecryptInput() {
-    const absl::Status status = [this] {
-      const OpenSslGuard guard;
-      return tls_->Read(input_);
-    }();
-    if (!status.ok()) {
-      const std::string_view alert = tls_->GetSocketOutput().GetContents();
+    bool has_output = false;
+    if (const absl::Status status = tls_->Decrypt(input_, has_output); !status.ok()) {
+      ByteQueue last_output;
+      tls_->Encode(last_output);
+      const std::string_view alert = last_output.GetContents();
       send(socket_->GetDescriptor(), alert.data(), alert.size(), MSG_NOSIGNAL);
       is_refused_ = absl::IsUnauthenticated(status);
       Fail(std::string(status.message()));
-    } else if (!tls_->GetSocketOutput().GetContents().empty()) {
-      Flush();
+    } else if (has_output) {
+      QueueOutput();
     }
     return socket_ != nullptr && !input_.GetContents().empty();
   }
@@ -289,7 +273,7 @@ class alignas(kCacheLineBytes) TcpNetwork::TcpConnection final : public Connecti
   ssize_t receive_result_ = 0;     // Of ReceiveBytes(), for the event that is being handled.
   std::string_view shared_input_;  // Of the same event, in place of `input_` while that is empty.
   ByteQueue input_;
-  std::unique_ptr<tls::ClientSession> tls_ = CreateTlsSession();  // Null for plaintext.
+  const std::shared_ptr<SharedTlsSession> tls_ = CreateTlsSession();  // Null for plaintext.
   std::string failure_;
   bool is_refused_ = false;
 };

@@ -37,11 +37,12 @@ void AddBytes(SendQueue& queue, const SocketPair& pair, std::string_view bytes) 
 
 class SendQueueTest : public testing::Test {
  protected:
-  SocketPair& CreatePair(int type) {
+  SocketPair& CreatePair(int type, std::shared_ptr<SendQueue::Encoder> encoder = nullptr) {
     std::array<int, 2> descriptors{};
     SLOTKV_CHECK(socketpair(AF_UNIX, type, 0, descriptors.data()) == 0);
     SocketPair& pair = pairs_.emplace_back();
-    pair.local = std::make_shared<SendQueue::Socket>(FileDescriptor(descriptors[0]), &pair);
+    pair.local = std::make_shared<SendQueue::Socket>(FileDescriptor(descriptors[0]), &pair,
+                                                     std::move(encoder));
     pair.remote = FileDescriptor(descriptors[1]);
     epoll_event event{.events = EPOLLIN, .data = {.ptr = &pair}};
     SLOTKV_CHECK(epoll_ctl(epoll_.Get(), EPOLL_CTL_ADD, descriptors[0], &event) == 0);
@@ -60,6 +61,28 @@ class SendQueueTest : public testing::Test {
   FileDescriptor epoll_{epoll_create1(0)};
   std::list<SocketPair> pairs_;
 };
+
+TEST_F(SendQueueTest, EncodesEachOutputOnceEvenIfItIsEmptyOrExceedsTheSocketBuffer) {
+  struct BracketEncoder final : SendQueue::Encoder {
+    void Encode(ByteQueue& bytes) override {
+      const std::string encoded_bytes = fmt::format("[{}]", bytes.GetContents());
+      bytes.Consume(bytes.GetContents().size());
+      bytes.Append(encoded_bytes);
+    }
+  };
+  SendQueue queue(epoll_.Get(), 0);
+  const SocketPair& pair = CreatePair(SOCK_STREAM, std::make_shared<BracketEncoder>());
+  const std::string large_output(4 * kMiB, 'a');
+  for (const std::string_view output : {std::string_view(""), {large_output}, {"b"}, {"c"}}) {
+    AddBytes(queue, pair, output);
+    queue.Send(/*is_idle=*/true);
+  }
+  std::string received_bytes;
+  for (std::string bytes; !(bytes = ReceiveBytes(pair)).empty(); HandleEvent(queue)) {
+    received_bytes += bytes;
+  }
+  EXPECT_TRUE(received_bytes == "[][" + large_output + "][bc]");
+}
 
 TEST_F(SendQueueTest, MergesOnlyOutputThatIsNotSentYet) {
   SendQueue queue(epoll_.Get(), 0);
