@@ -137,11 +137,18 @@ class BareCaller final : public Caller {
     if (header.tag < first_tag_) return;
     ByteReader reader(body.substr(sizeof(uint64_t)));
     const size_t first_index = messages_[header.tag - first_tag_].first_index;
-    for (const size_t index : std::span(lookup_indexes_).subspan(first_index, header.item_count)) {
-      const std::string_view row =
-          reader.ReadBytes(reader.ReadFixed<protocol::ResultHeader>().payload_size);
+    for (size_t offset = 0; offset < header.item_count; ++offset) {
+      const size_t index = lookup_indexes_[first_index + offset];
+      const auto result = reader.ReadFixed<protocol::ResultHeader>();
+      const std::string_view row = reader.ReadBytes(result.payload_size);
       auto& destinations = lookups_[index].destinations;
-      if (!destinations.empty()) --missing_count_;
+      if (destinations.empty()) continue;
+      if (result.status != protocol::KeyStatus::kOk) {
+        EncodeMessage(replicas_[index].front(), {&index, 1});
+        SendMessages(messages_.size() - 1);
+        continue;
+      }
+      --missing_count_;
       for (; !destinations.empty(); destinations.pop_back()) StoreBytes(destinations.back(), row);
     }
   }

@@ -136,6 +136,11 @@ class NodeGroup {
     for (uint32_t index = 0; index < request.item_count; ++index) {
       const std::string_view key = protocol::ReadGetItem(reader);
       if (key.size() != kKeyBytes) throw std::invalid_argument("a key does not have 16 bytes");
+      if (DrawInvalidation(session.node, key)) {
+        AppendFixed(session.output, protocol::ResultHeader{static_cast<uint16_t>(index),
+                                                           protocol::KeyStatus::kUnavailable});
+        continue;
+      }
       const protocol::ResultHeader result{static_cast<uint16_t>(index), protocol::KeyStatus::kOk, 0,
                                           kRowBytes};
       session.output.append(AsBytes(result)).append(AsView(MakeRow(key)));
@@ -146,10 +151,13 @@ class NodeGroup {
 
   bool DrawWait(NodeId node, std::string_view key, const replication::ReadTime& time) {
     if (time.arrival_time - kLeaseAge <= time.GetMinRequestTime(kLeaseDuration)) return true;
-    if (leaders_[protocol::ComputeSlot(key)] == node) {
-      return time.arrival_time - kCommitDuration / 2 <= time.min_append_time &&
-             DrawFraction() < kSlotUpdatesPerSecond * ToSeconds(kCommitDuration);
-    }
+    return leaders_[protocol::ComputeSlot(key)] == node &&
+           time.arrival_time - kCommitDuration / 2 <= time.min_append_time &&
+           DrawFraction() < kSlotUpdatesPerSecond * ToSeconds(kCommitDuration);
+  }
+
+  bool DrawInvalidation(NodeId node, std::string_view key) {
+    if (leaders_[protocol::ComputeSlot(key)] == node) return false;
     const double commit_rate = std::min(ComputeUpdateRate(key), 1 / ToSeconds(kCommitDuration));
     return DrawFraction() < commit_rate * ToSeconds(kPeerRoundTrip);
   }
