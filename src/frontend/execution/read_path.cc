@@ -332,8 +332,7 @@ Instant ReadPath::RequestStageConfirmation(size_t index, Instant now) {
 }
 
 bool ReadPath::IsUnconfirmed(size_t index) const {
-  const ReadTicket& ticket = stage_.tickets[index];
-  return ticket.AllowsLookup() && !authority_.IsCovered(ticket, stage_.time);
+  return authority_.NeedsConfirmation(stage_.tickets[index], stage_.time);
 }
 
 void ReadPath::RequestStageConfirmations(size_t begin, Instant now) {

@@ -108,6 +108,13 @@ bool ReadAuthority::IsOverdue(Instant append_time, SlotRoute route, const ReadTi
   });
 }
 
+bool ReadAuthority::CanConfirmOverdueEntry(const ReadTicket& ticket) const {
+  const Instant append_time = gate_.GetAppendTimes().GetOldestAppendTime(ticket.slot);
+  return ticket.route.HasSupporters() && std::ranges::all_of(ticket.route.nodes, [&](NodeId node) {
+           return append_time > gate_.GetLeases().GetCommitOfferTime(node);
+         });
+}
+
 bool ReadAuthority::IsConfirmed(const ReadTicket& ticket, const ReadTime& time) const {
   const auto has_confirmed = [&](NodeId node) { return HasConfirmed(node, time.arrival_time); };
   return ticket.route.HasSupporters() &&

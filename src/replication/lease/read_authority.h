@@ -78,6 +78,12 @@ class ReadAuthority {
     }
     return gate_.Validate(ticket.slot, ticket.route, time) || IsConfirmed(ticket, time);
   }
+  // Returns whether the read lacks a confirmation, and is likely to be valid with one.
+  bool NeedsConfirmation(const ReadTicket& ticket, const ReadTime& time) const {
+    return ticket.AllowsLookup() &&
+           (!IsCovered(ticket, time) || (ticket.obstacle == ReadTicket::Obstacle::kOverdueEntry &&
+                                         CanConfirmOverdueEntry(ticket)));
+  }
   // Returns whether the route of `ticket` still holds.
   bool IsCurrent(const ReadTicket& ticket) const;
   bool IsLeaderless(const ReadTicket& ticket) const;
@@ -111,6 +117,8 @@ class ReadAuthority {
   // Returns whether the followers may have committed an entry of `append_time` before the read
   // began.
   bool IsOverdue(Instant append_time, SlotRoute route, const ReadTime& time) const;
+  // Returns false once a follower is known to have offered to commit the slot's oldest entry.
+  bool CanConfirmOverdueEntry(const ReadTicket& ticket) const;
   bool IsConfirmed(const ReadTicket& ticket, const ReadTime& time) const;
 
   const ReadGate& gate_;

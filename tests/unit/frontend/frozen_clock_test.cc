@@ -141,6 +141,18 @@ TEST_F(FrozenClockTest, EntryBecomesOverdueDuringAPauseThatTheLeaseOutlasts) {
   EXPECT_EQ(GetWithSendTime(client), KeyStatus::kUnavailable);
 }
 
+TEST_F(FrozenClockTest, ReadsBesideAnOverdueEntryAwaitOneConfirmationInTheInput) {
+  replication::AppendTimeTracker append_times(GetNode().GetAppendTimes());
+  TestClient& client = Connect();
+  ReadWithHeartbeats(client, 200, 5ms);
+  const auto confirmation_count = GetStatistic("read_confirmations");
+  append_times.RecordAppend(protocol::ComputeSlot("k"), 1, server_process_->GetLoop(0).GetTime());
+  world_.RunFor(replication::kFollowerCommitDelay);
+  EXPECT_EQ(GetWithSendTime(client), KeyStatus::kOk);
+  EXPECT_EQ(GetStatistic("read_confirmations"), confirmation_count + 1);
+  EXPECT_EQ(GetStatistic("held_reads"), 0);
+}
+
 TEST_F(FrozenClockTest, LeaderlessWindowEndsDuringAPause) {
   replication::FollowerGate::Lease lease{.is_leaderless = true, .expiry = Instant::max()};
   TestClient& client = Connect();
