@@ -30,6 +30,7 @@ struct CoreStats {
   Counter clock_probe_count;
   Counter repeated_batch_count;
   Counter follower_read_count;
+  Counter follower_refusal_count;
   Counter forwarded_command_count;
   Counter redirect_count;
   Counter unavailable_count;

@@ -20,10 +20,11 @@ def create_rows(table, ids, offset=0):
 
 
 def count_messages(cluster):
-    """Returns the number of all batches, and of the repetitions among them."""
+    """Returns the number of all batches, of repeated ones, and of keys sent to followers."""
     infos = [cluster.connect_to_node(node).info() for node in range(3)]
-    return np.array([sum(info[field] for info in infos)
-                     for field in ("total_batches_processed", "repeated_batches")])
+    return np.array([sum(info[field] for info in infos for field in fields)
+                     for fields in (["total_batches_processed"], ["repeated_batches"],
+                                    ["follower_reads", "follower_refusals", "redirects"])])
 
 
 @pytest.fixture
@@ -59,7 +60,8 @@ def test_requests_of_one_row_shape_get_disjoint_arrays(client, table):
 
 
 # Hedges get a tenth of the load, after a burst of 8,000 keys. A message counts as 20 keys, so each
-# of 200 gets earns 16.4, and a hedge of at least 10 keys costs 30.
+# of 200 gets earns 16.4, and a hedge of at least 10 keys costs 30. Without a key at
+# a follower, no further message is allowed.
 @pytest.mark.parametrize("follower_reads, max_hedge_count", [("off", 0), ("auto", 376)])
 def test_sends_one_message_per_node(shared_cluster, tables, follower_reads, max_hedge_count):
     call_count, ids = 400, np.arange(4)
@@ -71,8 +73,8 @@ def test_sends_one_message_per_node(shared_cluster, tables, follower_reads, max_
             results = client.get_rows((table, ids) for table in tables)
             assert all(found.all() for _, found in results)
     retry_count = 1 + int(time.monotonic() - start_time)  # Nodes count a retry as a new batch.
-    message_count, repetition_count = count_messages(shared_cluster) - first_counts
-    max_message_count = 3 * (call_count + retry_count) + max_hedge_count
+    message_count, repetition_count, key_count = count_messages(shared_cluster) - first_counts
+    max_message_count = 3 * (call_count + retry_count) + min(key_count, max_hedge_count)
     assert call_count <= message_count - repetition_count <= max_message_count
     assert repetition_count <= 3 * MAX_REPEATED_CALL_COUNT
 

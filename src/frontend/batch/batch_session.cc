@@ -468,6 +468,7 @@ void BatchSession::DeferKeys(size_t count) {
     if (!IsDeferred(status)) continue;
     if (const auto& ticket = path.GetStage().tickets[index]; ticket.AwaitsGrantUpdate()) {
       // The client would attribute the wait to this follower, and can ask the leader instead.
+      core_.GetStats().follower_refusal_count.Add();
       path.GetHedgeReporter().ReportRefusal(ticket, path.GetStage().time.arrival_time);
       status = ReadStatus::kUnavailable;
     } else if (status == ReadStatus::kOnFlash || connection_.GetFlowControl().CanHoldOperation()) {

@@ -491,6 +491,20 @@ TEST_F(HedgeTest, RefusedGetTriesTheOtherFollowerAndTheLeaderOnlyOnce) {
   EXPECT_EQ(items_[0].GetValue(), "value");
 }
 
+TEST_F(HedgeTest, RefusedGetTriesTheOtherFollowerAndNotTheLeaderAgain) {
+  silent_node_ = 0;
+  const Request first = SubmitGets({"b"}).at(0);
+  Request request = RunFor(milliseconds(250)).at(0);
+  for (const NodeId expected_node : {2, 1}) {
+    Refuse(request);
+    EXPECT_THAT(RunFor(ReadRouter::kLeaderFallbackDelay - kStep), SizeIs(0));
+    request = AwaitRequest(2 * ReadRouter::kLeaderFallbackDelay);
+    EXPECT_EQ(request.node, expected_node);
+  }
+  Answer(first, "value");
+  EXPECT_EQ(completions_.count, 1);
+}
+
 TEST_F(HedgeTest, NewRoutingTableKeepsTheAttemptsAtReplicas) {
   silent_node_ = 0;
   SubmitGets({"b"});
