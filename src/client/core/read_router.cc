@@ -107,10 +107,12 @@ void ReadRouter::RecordReply(Call& call) {
 void ReadRouter::RecordRefusal(Call& call, SlotId slot, NodeId follower, Instant now) {
   ranking_.RecordRefusal(follower, now);
   Duration delay = call.hedge.delay;
-  // The followers of a silent leader soon answer together, or else not before the failover.
+  // The followers of a silent leader soon answer together, or else not before the failover. Late in
+  // the silence they can also refuse briefly, so the age of the call limits the delay too.
   if (const NodeId leader = cluster_.slots[slot].leader;
       ranking_.GetLeaderRank(leader) == Rank::kSilent) {
-    delay = std::max(kMinRetryDelay, (now - ranking_.GetSilenceTime(leader)) / 4);
+    delay = std::max(kMinRetryDelay,
+                     std::min((now - ranking_.GetSilenceTime(leader)) / 4, now - call.start_time));
   }
   call.hedge.time = std::max(call.hedge.time, now + std::min(delay, kLeaderFallbackDelay));
 }
