@@ -494,15 +494,31 @@ TEST_F(HedgeTest, RefusedGetTriesTheOtherFollowerAndTheLeaderOnlyOnce) {
 TEST_F(HedgeTest, RefusedGetTriesTheOtherFollowerAndNotTheLeaderAgain) {
   silent_node_ = 0;
   const Request first = SubmitGets({"b"}).at(0);
-  Request request = RunFor(milliseconds(250)).at(0);
-  for (const NodeId expected_node : {2, 1}) {
-    Refuse(request);
-    EXPECT_THAT(RunFor(ReadRouter::kLeaderFallbackDelay - kStep), SizeIs(0));
-    request = AwaitRequest(2 * ReadRouter::kLeaderFallbackDelay);
+  for (const NodeId expected_node : {1, 2}) {
+    const Request request = AwaitRequest(kMaxHedgeDelay);
     EXPECT_EQ(request.node, expected_node);
+    Refuse(request);
   }
+  int retry_count = 0;
+  for (int count = 0; count < 200; ++count) {
+    for (const Request& request : RunFor(milliseconds(1))) {
+      EXPECT_NE(request.node, 0);
+      Refuse(request);
+      ++retry_count;
+    }
+  }
+  EXPECT_EQ(retry_count, 19);  // Each interval is a quarter of the age, and at least 1 ms.
   Answer(first, "value");
   EXPECT_EQ(completions_.count, 1);
+}
+
+TEST_F(HedgeTest, FirstRefusalDelaysAGetBrieflyEvenLateInAnOutage) {
+  SilenceLeader();
+  RunFor(milliseconds(400));
+  const Request refused = SubmitGets({"b"}).at(0);
+  Refuse(refused);
+  EXPECT_EQ(AwaitRequest(kStep).node, 0);
+  EXPECT_EQ(AwaitRequest(ReadRouter::kMinRetryDelay).node, 3 - refused.node);
 }
 
 TEST_F(HedgeTest, NewRoutingTableKeepsTheAttemptsAtReplicas) {

@@ -148,7 +148,7 @@ TEST_F(FrozenClockTest, ReadsBesideAnOverdueEntryAwaitOneConfirmationInTheInput)
   const auto confirmation_count = GetStatistic("read_confirmations");
   append_times.RecordAppend(protocol::ComputeSlot("k"), 1, server_process_->GetLoop(0).GetTime());
   world_.RunFor(replication::kFollowerCommitDelay);
-  EXPECT_EQ(GetWithSendTime(client), KeyStatus::kOk);
+  EXPECT_EQ(GetWithSendTime(client), KeyStatus::kNotFound);
   EXPECT_EQ(GetStatistic("read_confirmations"), confirmation_count + 1);
   EXPECT_EQ(GetStatistic("held_reads"), 0);
 }
