@@ -9,6 +9,9 @@ namespace {
 constexpr uint32_t kCallsPerPeriod = 32;
 // A call that starts this soon after all earlier ones have ended has probably waited for them.
 constexpr Duration kMinThinkTime = std::chrono::milliseconds(1);
+// A trial starts once more than one call in kDenialWeight has lacked credit for a while.
+constexpr uint32_t kDenialWeight = 16;
+constexpr uint32_t kTrialDenialScore = 32 * kDenialWeight;
 
 }  // namespace
 
@@ -18,7 +21,21 @@ bool WriteDelayPolicy::BeginWrite(Instant now) {
   UpdateCredit(now);
   if (++call_count_ % kCallsPerPeriod == 0) previous_peak_count_ = std::exchange(peak_count_, 0);
   peak_count_ = std::max(peak_count_, ++in_flight_count_);
-  return credit_ > Duration::zero() && !is_sequential;
+  if (trial_.IsRunning()) {
+    trial_.RecordCall(now);
+    return trial_.IsDelaying() && !is_sequential;
+  }
+  if (is_sequential) return false;
+  if (credit_ > Duration::zero()) {
+    denial_score_ -= std::min(denial_score_, 1U);
+    return true;
+  }
+  denial_score_ += kDenialWeight;
+  if (denial_score_ >= kTrialDenialScore) {
+    denial_score_ = 0;
+    if (GetPeakCount() > 1) trial_.StartIfDue(now);
+  }
+  return false;
 }
 
 void WriteDelayPolicy::EndWrite(Instant now) {

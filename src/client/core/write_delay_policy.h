@@ -3,6 +3,7 @@
 #include <cstdint>
 
 #include "base/types.h"
+#include "client/core/write_delay_trial.h"
 
 namespace slotkv::client {
 
@@ -12,7 +13,8 @@ namespace slotkv::client {
 // A client has at least as many callers as it has had concurrent calls. The mean number of calls in
 // flight, divided by that peak, therefore bounds the share of time for which a caller waits. Calls
 // are delayable while that share, delays included, is at most 1/8 for one caller, and less than 2/5
-// for many. See journal/decisions/replication/commit-window.md.
+// for many. A fast open loop exceeds that share too, and is recognized by a WriteDelayTrial.
+// See journal/decisions/replication/commit-window.md.
 class WriteDelayPolicy {
  public:
   // A call with a shorter timeout is never delayable.
@@ -35,6 +37,8 @@ class WriteDelayPolicy {
   uint32_t previous_peak_count_ = 0;
   Duration credit_ = kMaxCredit;  // The allowed waiting time of all calls, less the actual one.
   Instant update_time_;
+  uint32_t denial_score_ = 0;  // Rises with each call that lacks credit, and falls with the others.
+  WriteDelayTrial trial_;
 };
 
 }  // namespace slotkv::client
