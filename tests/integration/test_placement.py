@@ -1,5 +1,6 @@
 """Repairs and drains: racks, nodes that return late, and replicas that do not fit."""
 
+import json
 import os
 import random
 
@@ -46,6 +47,27 @@ def test_repair_within_one_rack_is_reported_and_undone(cluster):
     wait_until(lambda: get_slot_counts(cluster)["rack_violations"] == 0)
     assert cluster.get_cluster_status()["nodes"][2]["replicas"] == SLOT_COUNT
     bench.run_command("verify")
+
+
+def test_regroup_restores_four_peers_per_node_and_needs_every_node(cluster):
+    def get_peer_count(*arguments):
+        output = cluster.run_cli("cluster", *arguments, "--json").stdout
+        return json.loads(output)["mean_peer_count"]
+
+    cluster.create(nodes=6, cores=1)
+    bench = Bench(cluster, "ranking_memory", key_count=5000)
+    bench.run_command("load")
+    for node in range(1, 6):
+        slots = f"{100 * node}-{100 * node + 49}"
+        peer_count = get_peer_count("move-slots", "--slots", slots, "--to", node)
+    assert peer_count > 4
+    assert get_peer_count("rebalance", "--regroup") == 4
+    bench.run_command("verify")
+
+    cluster.kill_processes(5)
+    wait_until(lambda: cluster.get_cluster_status()["nodes"][5]["state"] == "down")
+    assert "is not up" in cluster.run_cli(
+        "cluster", "rebalance", "--regroup", expected_status=1).stderr
 
 
 def test_repair_that_does_not_fit_leaves_puts_working_until_the_node_returns(cluster):

@@ -21,10 +21,13 @@ constexpr double kMoveTimeoutSeconds = 24 * 3600;
 // For how long a command waits for a running node that has failed during its moves.
 constexpr double kRejoinTimeoutSeconds = 60;
 constexpr auto kProgressInterval = std::chrono::seconds(1);
+// Twice as many as after a regroup.
+constexpr double kMaxUsualPeerCount = 8;
 
 struct ChangeFlags : ClusterFlags {
   bool is_detached = false;
   bool is_cancel = false;
+  bool is_regroup = false;
   bool is_confirmed = false;
   bool accepts_empty_slots = false;
   std::vector<NodeId> stopped_nodes;
@@ -222,10 +225,17 @@ void RunMoves(const ChangeFlags& flags, const json& request) {
               fmt::format("{} {} replicas and {} leaders.",
                           flags.is_cancel ? "Cancelled the moves of" : verb,
                           reply.at("replica_moves").dump(), reply.at("leader_moves").dump()));
+  if (const double count = reply.value("mean_peer_count", 0.0); count > kMaxUsualPeerCount) {
+    fmt::print(stderr,
+               "A node replicates with {:.0f} others on average, which makes updates expensive. "
+               "`slotkv cluster rebalance --regroup` lowers that to 4.\n",
+               count);
+  }
 }
 
 void RunRebalance(const ChangeFlags& flags) {
-  RunMoves(flags, {{"command", flags.is_cancel ? "cancel" : "rebalance"}});
+  RunMoves(flags,
+           {{"command", flags.is_cancel ? "cancel" : "rebalance"}, {"regroup", flags.is_regroup}});
 }
 
 void RunMoveSlots(const ChangeFlags& flags) {
@@ -408,8 +418,13 @@ void AddMoveCommands(CLI::App& cluster) {
   };
   auto [rebalance, rebalance_flags] =
       add_command("rebalance", "Give every node an equal share of the slots", RunRebalance);
-  rebalance.add_flag("--cancel", rebalance_flags.is_cancel,
-                     "Instead, cancel every unfinished rebalance, drain and move");
+  CLI::Option* const cancel =
+      rebalance.add_flag("--cancel", rebalance_flags.is_cancel,
+                         "Instead, cancel every unfinished rebalance, drain and move");
+  rebalance
+      .add_flag("--regroup", rebalance_flags.is_regroup,
+                "Also give each node only four peers; this can move half of the data")
+      ->excludes(cancel);
 
   auto [move, move_flags] = add_command("move-slots", "Make a node lead some slots", RunMoveSlots);
   move.add_option("--slots", move_flags.slots, "FIRST-LAST, or one slot")

@@ -30,9 +30,9 @@
 // answer this node.
 //
 // These requests reply as soon as the new targets are committed, with
-// {"version": 13, "replica_moves": 164, "leader_moves": 55,
+// {"version": 13, "replica_moves": 164, "leader_moves": 55, "mean_peer_count": 4.4,
 //  "planned_replicas": [[0, 12288], ...]}, which is by node. The status shows their progress.
-//   {"command": "rebalance"}
+//   {"command": "rebalance", "regroup": false}   "regroup" selects RebalanceGoal::kFewestPeers.
 //   {"command": "cancel"}   Retargets every migrating slot to the nodes that hold it now.
 //   {"command": "move-slots", "first": 0, "last": 163, "to": 3, "from": 0}   "from" is optional.
 //   {"command": "drain", "node": 3}

@@ -62,8 +62,13 @@ absl::Status ChangeAssignments(SlotMap& map, size_t first, size_t last, Change c
   return absl::OkStatus();
 }
 
-absl::Status Rebalance(const json& /*request*/, SlotMap& map) {
-  RebalanceSlots(map);
+absl::Status Rebalance(const json& request, SlotMap& map) {
+  const bool is_regroup = request.value("regroup", json()) == true;
+  if (const NodeId node = FindUnavailableNode(map); is_regroup && node != kNoNode) {
+    return absl::FailedPreconditionError(
+        fmt::format("node {} is not up; start or drain it before a regroup", node));
+  }
+  RebalanceSlots(map, is_regroup ? RebalanceGoal::kFewestPeers : RebalanceGoal::kFewestMoves);
   return absl::OkStatus();
 }
 
@@ -189,6 +194,7 @@ absl::StatusOr<json> RunTargetCommand(const json& request, SlotMap& map) {
       });
   return json{{"replica_moves", replica_move_count},
               {"leader_moves", leader_move_count},
+              {"mean_peer_count", ComputeMeanPeerCount(map)},
               {"planned_replicas", planned_counts}};
 }
 

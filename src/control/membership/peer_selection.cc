@@ -1,5 +1,7 @@
 #include "control/membership/peer_selection.h"
 
+#include <array>
+
 namespace slotkv::control {
 namespace {
 
@@ -7,6 +9,9 @@ using protocol::NodeState;
 using protocol::SlotMap;
 
 constexpr size_t kNeighborCount = 2;  // In each direction. It is also the number of standbys.
+// A node shares slots with only four others. The failure detector needs more reporters to find the
+// smaller side of a partition, so a node with replicas also watches those at these distances.
+constexpr std::array<size_t, 8> kSampleDistances = {3, 4, 5, 6, 9, 14, 23, 37};
 
 // Returns the first kNeighborCount nodes that satisfy `is_eligible`, going cyclically from `start`.
 template <typename Predicate>
@@ -24,6 +29,21 @@ std::vector<NodeId> ListNeighbors(const SlotMap& map, NodeId start, bool is_asce
   return neighbors;
 }
 
+void AddSampledPeers(const SlotMap& map, const DataNodes& data_nodes, NodeId self,
+                     PeerSelection& peers) {
+  if (!data_nodes.HasVoterOrTarget(self)) return;
+  std::vector<NodeId> nodes;
+  for (const auto& [node, info] : map.nodes) {
+    if (data_nodes.HasVoterOrTarget(node)) nodes.push_back(node);
+  }
+  const size_t self_index = std::ranges::lower_bound(nodes, self) - nodes.begin();
+  for (const size_t distance : kSampleDistances) {
+    if (2 * distance > nodes.size()) break;
+    peers.emplace(nodes[(self_index + distance) % nodes.size()], false);
+    peers.emplace(nodes[(self_index + nodes.size() - distance) % nodes.size()], false);
+  }
+}
+
 }  // namespace
 
 PeerSelection SelectPeers(const SlotMap& map, const DataNodes& data_nodes, Member self) {
@@ -38,6 +58,7 @@ PeerSelection SelectPeers(const SlotMap& map, const DataNodes& data_nodes, Membe
     }
     for (const NodeId node : assignment.target) peers.emplace(node, false);
   }
+  AddSampledPeers(map, data_nodes, self.node, peers);
   const auto add_neighbors = [&](auto is_eligible) {
     for (const bool is_ascending : {false, true}) {
       for (const NodeId node : ListNeighbors(map, self.node, is_ascending, is_eligible)) {

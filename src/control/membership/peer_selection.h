@@ -10,7 +10,8 @@ namespace slotkv::control {
 // For each peer, whether it is a voter of a slot that this node leads.
 using PeerSelection = absl::btree_map<NodeId, bool>;
 
-// Returns the nodes with which `self` shares a slot, and its neighbors in the order of node IDs.
+// Returns the nodes with which `self` shares a slot, its neighbors in the order of node IDs and, if
+// it has replicas, at most 16 other nodes with replicas.
 PeerSelection SelectPeers(const protocol::SlotMap& map, const DataNodes& data_nodes, Member self);
 
 // Returns the nodes that are first in line for the controller role: the controller's successors in

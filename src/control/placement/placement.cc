@@ -5,14 +5,17 @@
 
 #include "control/placement/placement_planner.h"
 #include "control/placement/rack_rule.h"
+#include "control/placement/replica_ring.h"
 
 namespace slotkv::control {
 namespace {
 
 using protocol::SlotMap;
 
-// A node is then in about 12 replica sets, with 24 other nodes.
-constexpr size_t kInitialRangesPerLeader = 4;
+// A rebalance also restores the ring if that multiplies the moved replicas by at most
+// kMaxRingMoveFactor, or if it has to move kMinRingMoveShare of all replicas anyway.
+constexpr double kMaxRingMoveFactor = 1.05;
+constexpr double kMinRingMoveShare = 0.4;
 // Exchanges of leaders stop once they have added about this many blocks to the usual ones.
 constexpr size_t kMaxExchangeBlockCount = 1024;
 constexpr size_t kMaxUsualBlocksPerNode = 6;
@@ -102,28 +105,41 @@ std::set<SlotId> ListUnmovedSlots(const SlotMap& map, const std::map<SlotId, Nod
   return slots;
 }
 
+// Deviates from the ring only if the racks are too unequal for it.
+void PlaceOnRing(SlotMap& map, const std::vector<NodeId>& nodes, std::vector<Block> blocks) {
+  Planner planner(map, PlaceBlocksOnRing(map, nodes, std::move(blocks)), nodes, {});
+  if (planner.RepairRackViolations()) {
+    planner.BalanceReplicas();
+    planner.BalanceLeaders();
+  }
+  std::move(planner).StoreTargets(map);
+}
+
+// Returns the fraction of the replicas of `map` that are on other nodes in `old_map`.
+double ComputeMovedShare(const SlotMap& old_map, const SlotMap& map) {
+  size_t replica_count = 0;
+  size_t moved_count = 0;
+  protocol::VisitIntersections(
+      old_map.ranges, map.ranges,
+      [&](size_t first, size_t last, const auto& old_range, const auto& new_range) {
+        for (const NodeId node : new_range.assignment.target) {
+          replica_count += last - first + 1;
+          if (!protocol::ContainsNode(old_range.assignment.target, node)) {
+            moved_count += last - first + 1;
+          }
+        }
+      });
+  return static_cast<double>(moved_count) / std::max(1.0, static_cast<double>(replica_count));
+}
+
 }  // namespace
 
 void PlaceInitialSlots(SlotMap& map) {
   const std::vector<NodeId> nodes = std::exchange(map.initial_nodes, {});
   const size_t slot_count = std::exchange(map.initial_slot_count, 0);
-  const size_t range_count = nodes.size() * kInitialRangesPerLeader;
-  std::vector<Block> blocks;
-  // Leaders alternate in this order, so that the last vacancies are not all in one node's ranges.
-  for (size_t offset = 0; offset < kInitialRangesPerLeader; ++offset) {
-    for (size_t index = offset; index < range_count; index += kInitialRangesPerLeader) {
-      const size_t first = index * slot_count / range_count;
-      const size_t end = (index + 1) * slot_count / range_count;
-      const NodeId leader = nodes[index / kInitialRangesPerLeader];
-      if (first < end) blocks.push_back({first, end - 1, {leader, kVacancy, kVacancy}});
-    }
-  }
+  std::vector<Block> blocks = {{0, slot_count - 1, {kVacancy}}};
   if (slot_count < kSlotCount) blocks.push_back({slot_count, kSlotCount - 1, {}});
-  Planner planner(map, std::move(blocks), nodes, {kVacancy});
-  planner.MoveEvacuatedReplicas();
-  planner.BalanceReplicas();
-  planner.BalanceLeaders();
-  std::move(planner).StoreTargets(map);
+  PlaceOnRing(map, nodes, std::move(blocks));
 }
 
 void EvacuateNodes(SlotMap& map, const std::set<NodeId>& nodes,
@@ -211,17 +227,54 @@ void ExchangeLeaders(SlotMap& map, const std::map<SlotId, NodeId>& new_leaders,
   std::move(planner).StoreTargets(map);
 }
 
-void RebalanceSlots(SlotMap& map) {
+NodeId FindUnavailableNode(const SlotMap& map) {
+  for (const auto& [node, info] : map.nodes) {
+    if (!map.IsUp(node) && !info.is_draining) return node;
+  }
+  return kNoNode;
+}
+
+void RebalanceSlots(SlotMap& map, RebalanceGoal goal) {
   std::set<NodeId> draining_nodes;
   for (const auto& [node, info] : map.nodes) {
     if (info.is_draining) draining_nodes.insert(node);
   }
+  const SlotMap old_map = map;
   Planner planner = CreatePlanner(map, draining_nodes);
   planner.MoveEvacuatedReplicas();
   planner.RepairRackViolations();
   planner.BalanceReplicas();
   planner.BalanceLeaders();
   std::move(planner).StoreTargets(map);
+
+  const std::vector<NodeId> nodes = ListEligibleNodes(map, {});
+  if (nodes.size() < protocol::kReplicaCount || FindUnavailableNode(map) != kNoNode) return;
+  const double min_moved_share = ComputeMovedShare(old_map, map);
+  if (goal == RebalanceGoal::kFewestMoves && min_moved_share == 0) return;
+  SlotMap ring_map = old_map;
+  PlaceOnRing(ring_map, nodes, GetBlocks(old_map));
+  const double ring_moved_share = ComputeMovedShare(old_map, ring_map);
+  if (goal == RebalanceGoal::kFewestMoves && ring_moved_share == 0) {
+    // The replica counts differ only by rounding. The leaders that LeaderBalancer chose stay.
+    map.ranges = old_map.ranges;
+    ExchangeLeaders(map, {}, {});
+  } else if (goal == RebalanceGoal::kFewestPeers || min_moved_share >= kMinRingMoveShare ||
+             ring_moved_share <= kMaxRingMoveFactor * min_moved_share) {
+    map.ranges = std::move(ring_map.ranges);
+  }
+}
+
+double ComputeMeanPeerCount(const SlotMap& map) {
+  std::set<NodeId> nodes;
+  std::set<std::pair<NodeId, NodeId>> links;
+  for (const protocol::SlotRange& range : map.ranges) {
+    const protocol::NodeList& target = range.assignment.target;
+    for (const NodeId node : target) {
+      nodes.insert(node);
+      if (node != target.front()) links.insert(std::minmax(node, target.front()));
+    }
+  }
+  return 2 * static_cast<double>(links.size()) / std::max(1.0, static_cast<double>(nodes.size()));
 }
 
 }  // namespace slotkv::control

@@ -2,8 +2,8 @@
 //
 // A node is eligible if it is up and not draining. Eligible nodes get equal shares of replicas and
 // of leaders, as far as the rack rule allows: a slot's replicas are in three different racks, or in
-// two if only two have eligible nodes. Slots move in long ranges, so that a node of a large cluster
-// shares slots with about 32 others. The result depends only on the arguments.
+// two if only two have eligible nodes. The first placement follows the ring of replica_ring.h.
+// Later changes move few replicas, in long ranges. The result depends only on the arguments.
 #pragma once
 
 #include <map>
@@ -43,8 +43,20 @@ void RestoreRackRule(protocol::SlotMap& map, const std::set<NodeId>& excluded_no
 void ExchangeLeaders(protocol::SlotMap& map, const std::map<SlotId, NodeId>& new_leaders,
                      const std::set<SlotId>& pinned_slots);
 
+// Returns a node that is neither up nor draining, or kNoNode.
+NodeId FindUnavailableNode(const protocol::SlotMap& map);
+
+enum class RebalanceGoal : uint8_t {
+  kFewestMoves,  // Restores the ring only if that adds few moves.
+  kFewestPeers,  // Restores the ring, which can move half of all replicas.
+};
+
 // Evacuates draining nodes, repairs violations of the rack rule, and moves replicas and leaders
 // from eligible nodes above their share to those below it. A node that is down keeps its replicas.
-void RebalanceSlots(protocol::SlotMap& map);
+// The ring is restored only if FindUnavailableNode() returns kNoNode.
+void RebalanceSlots(protocol::SlotMap& map, RebalanceGoal goal = RebalanceGoal::kFewestMoves);
+
+// Returns the mean number of nodes to or from which a node with replicas streams log entries.
+double ComputeMeanPeerCount(const protocol::SlotMap& map);
 
 }  // namespace slotkv::control

@@ -305,6 +305,19 @@ TEST_F(PartitionedPairTest, OldLeaderRecoversItsSlotIfThePairDiesBeforeItsActiva
     cluster_.StartNode(node);
     ASSERT_TRUE(cluster_.WaitUntilSettled());
   }
+  // The pair only follows in the slots that it shares.
+  for (const protocol::SlotMap map = cluster_.ReadMap();
+       const protocol::SlotRange& range : map.ranges) {
+    std::set<NodeId> others(range.assignment.target.begin(), range.assignment.target.end());
+    for (const NodeId node : kPair) others.erase(node);
+    if (others.size() != 1) continue;
+    const nlohmann::json request = {{"command", "move-slots"},
+                                    {"first", range.first},
+                                    {"last", range.last},
+                                    {"to", *others.begin()}};
+    ASSERT_TRUE(cluster_.ExecuteAdmin(0, request).ok());
+  }
+  ASSERT_TRUE(cluster_.WaitUntilSettled());
   for (const NodeId node : kPair) {
     cluster_.GetProcess(node).can_replicate_to = [](Member) { return false; };
   }

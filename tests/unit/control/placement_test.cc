@@ -79,8 +79,9 @@ class PlacementTest : public testing::TestWithParam<ClusterShape> {
 };
 
 TEST_P(PlacementTest, InitialPlacementIsBalancedAndStable) {
-  ExpectBalanced(node_count_, 36);
-  EXPECT_LE(map_.ranges.size(), 10 * node_count_);
+  ExpectBalanced(node_count_, 4);
+  EXPECT_EQ(map_.ranges.size(), 2 * node_count_);
+  EXPECT_EQ(ComputeMeanPeerCount(map_), std::min<size_t>(node_count_ - 1, 4));
   SlotMap rebalanced = map_;
   RebalanceSlots(rebalanced);
   EXPECT_TRUE(rebalanced == map_);
@@ -111,6 +112,39 @@ TEST_P(PlacementTest, EvacuationMovesOnlyTheReplicasOfTheNode) {
   if (GetParam().rack_count != 3 || node_count_ > 50) ExpectBalanced(node_count_ - 1, 40);
 }
 
+TEST_P(PlacementTest, RebalanceOntoARepairedNodeRestoresTheRing) {
+  const SlotMap initial_map = map_;
+  EvacuateNodes(map_, {1});
+  const SlotMap repaired_map = map_;
+  RebalanceSlots(map_);
+  ExpectBalanced(node_count_, 4);
+  EXPECT_LE(CountMovedReplicas(repaired_map, map_),
+            1.05 * CountShares(initial_map).at(1).replica_count);
+}
+
+TEST_P(PlacementTest, RegroupRestoresTheRingAndThenMovesNothing) {
+  const size_t added_count = std::min<size_t>(GetParam().rack_count, 10);
+  for (size_t index = 0; index < added_count; ++index) {
+    AddNode(map_, node_count_ + index, GetParam().rack_count);
+    RebalanceSlots(map_);
+  }
+  const SlotMap before = map_;
+  RebalanceSlots(map_, RebalanceGoal::kFewestPeers);
+  ExpectBalanced(node_count_ + added_count, 4);
+  EXPECT_LE(CountMovedReplicas(before, map_), 2 * kSlotCount);
+  SlotMap regrouped_again = map_;
+  RebalanceSlots(regrouped_again, RebalanceGoal::kFewestPeers);
+  EXPECT_TRUE(regrouped_again == map_);
+}
+
+TEST_P(PlacementTest, RebalanceOfADoubledClusterUsesTheRing) {
+  map_ = CreateMap(std::max<size_t>(node_count_ / 2, 3), GetParam().rack_count);
+  PlaceInitialSlots(map_);
+  while (map_.nodes.size() < node_count_) AddNode(map_, map_.nodes.size(), GetParam().rack_count);
+  RebalanceSlots(map_);
+  ExpectBalanced(node_count_, 4);
+}
+
 INSTANTIATE_TEST_SUITE_P(Shapes, PlacementTest,
                          testing::ValuesIn(std::vector<ClusterShape>{{3, 1},
                                                                      {3, 3},
@@ -138,6 +172,17 @@ TEST(PlacementRuleTest, RackRuleOverridesBalance) {
   ExpectRackRule(map, 3);
   EXPECT_EQ(CountShares(map).at(0).replica_count, kSlotCount);
   EXPECT_NEAR(CountShares(map).at(7).replica_count, kSlotCount / 6.0, 2);
+}
+
+TEST(PlacementRuleTest, RingSeparatesRacksOfUnequalSizes) {
+  for (size_t node_count = 12; node_count < 40; ++node_count) {
+    for (const size_t rack_count : {4, 5, 7}) {
+      SlotMap map = CreateMap(node_count, rack_count);
+      PlaceInitialSlots(map);
+      ExpectRackRule(map, 3);
+      EXPECT_EQ(ComputeMeanPeerCount(map), 4) << node_count << " nodes, " << rack_count << " racks";
+    }
+  }
 }
 
 TEST(PlacementRuleTest, RebalanceRestoresTheRackRule) {

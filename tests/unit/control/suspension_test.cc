@@ -63,10 +63,10 @@ TEST_F(SuspensionTest, ProbationDoublesEvenIfTheNodeWasTheController) {
   for (const Duration probation : {kMinProbation, 2 * kMinProbation, 4 * kMinProbation}) {
     SetHealth({node}, {.delays = {0ms, 1s}});
     ExpectSuspension(node, Impairment::kSlowDisk);
-    // The probation begins with the last report of a delay, which must not precede the wait for it.
+    // The probation begins with the last report of a delay, which is sent in this interval.
     cluster_.world.RunFor(protocol::kDelayInterval);
     SetHealth({node}, {});
-    EXPECT_FALSE(WaitUntilUp(node, probation));
+    EXPECT_FALSE(WaitUntilUp(node, probation - protocol::kDelayInterval));
     EXPECT_TRUE(WaitUntilUp(node, 2s));
     ASSERT_TRUE(cluster_.WaitUntilSettled());
   }
