@@ -15,7 +15,8 @@ CTEST = ctest --test-dir build/$(1) --parallel $(JOBS) --output-on-failure --no-
 	--timeout 900
 # The sanitizer builds omit what they do not run.
 SMOKE_PROGRAMS := slotkv slotkv-server slotkv-bench
-TESTS_asan := $(patsubst tests/unit/%/,%_test,$(wildcard tests/unit/*/)) slotkv-simulate
+TESTS_asan := $(patsubst tests/unit/%/,%_test,$(wildcard tests/unit/*/)) slotkv-simulate \
+	slotkv-simulate-backup
 TESTS_tsan := base_test bench_test client_test frontend_test index_test io_test reader_test \
 	replication_test server_test storage_test
 LABELS_asan := unit|seeds

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from functools import partial
 
 from benchmarks import follower_reads
+from benchmarks.backups import ROW_RATE, measure_backups
 from benchmarks.core_scaling import COST_EFFICIENCY, measure_core_scaling
 from benchmarks.commit_window import measure_commit_window
 from benchmarks.deployment import ROW_BYTES, Deployment, Shape
@@ -333,6 +334,10 @@ CASES = {
         "Lost and repeated updates of 16 and of 400 writers, through a kill and a rebalance",
         Shape("cached_batch", 1_000_000, disk_to_data_ratio=6, spare_node_count=2), ["slotkv"],
         measure_update_faults, LOST_COUNT),
+    "backups": Case(
+        "Dumps, increments and restores in 1 to 4 parts, and the main job's p99 beside a dump",
+        Shape("ranking_memory", 1_000_000, disk_to_data_ratio=8), ["slotkv"], measure_backups,
+        ROW_RATE),
     "bulk_load": Case(
         "The main job at 150 k lookups/s beside a bulk load and a bulk delete",
         Shape("ranking_memory", 3_000_000, disk_to_data_ratio=4), ["slotkv"], measure_bulk_load,

@@ -5,8 +5,10 @@ from slotkv._native import VERSION
 from slotkv._session import TlsOptions
 from slotkv.async_client import AsyncClient
 from slotkv.changes import Changes
+from slotkv.backup import DumpResult, PendingDump, RestoreResult, dump, restore, start_dump
 from slotkv.client import Client
 from slotkv.errors import (
+    BackupFailedError,
     AuthenticationError,
     CatalogError,
     ClientClosedError,
@@ -43,6 +45,7 @@ __all__ = [
     "AsyncTable",
     "BFLOAT16",
     "AuthenticationError",
+    "BackupFailedError",
     "CatalogError",
     "Changes",
     "Client",
@@ -51,14 +54,17 @@ __all__ = [
     "ConflictError",
     "ConnectError",
     "CursorExpiredError",
+    "DumpResult",
     "Error",
     "ImportFailedError",
     "InvalidRequestError",
     "Normal",
+    "PendingDump",
     "PermissionDeniedError",
     "ProtocolError",
     "RequestError",
     "RequestTimeoutError",
+    "RestoreResult",
     "ResultOutOfRangeError",
     "RowSizeError",
     "RowwiseAdagrad",
@@ -76,7 +82,10 @@ __all__ = [
     "WrongClusterError",
     "convert_to_bfloat16",
     "convert_to_float32",
+    "dump",
     "read_npz",
     "read_parquet",
     "read_safetensors",
+    "restore",
+    "start_dump",
 ]

@@ -25,9 +25,23 @@ _TRANSLATIONS = {
     "--restart": "restart=True",
     "--resume": "resume=True",
     "--overwrite": "overwrite=True",
+    "--merge": "merge=True",
+    "--table ": "tables=",
     "--job ": "job=",
     "the command": "the call",
 }
+
+
+def translate_message(message: str) -> str:
+    for flag, keyword in _TRANSLATIONS.items():
+        message = message.replace(flag, keyword)
+    return message
+
+
+def convert_max_rate(max_rate: float | None) -> float:
+    if max_rate is not None and not max_rate >= 1:
+        raise ValueError(f"max_rate is {max_rate}; it must be at least 1")
+    return max_rate or math.inf
 
 
 @dataclasses.dataclass
@@ -49,8 +63,7 @@ class Import:
     def __post_init__(self) -> None:
         if self.restart and self.resume:
             raise ValueError("at most one of restart and resume may be given")
-        if self.max_rate is not None and not self.max_rate >= 1:
-            raise ValueError(f"max_rate is {self.max_rate}; it must be at least 1")
+        self._max_rate = convert_max_rate(self.max_rate)
         if hasattr(self.batches, "shape"):
             raise TypeError("batches must be an iterable of batches; for one array, pass [rows]")
         self._first_id = np.uint64(int(_arrays.convert_ids(operator.index(self.first_id))) % 2**64)
@@ -67,7 +80,7 @@ class Import:
             raise ValueError("batches is empty, so the table has no dtype and no dimension")
         options = _native.ImportOptions(
             self.name, self.new_version, self.job, self.restart, self.resume, self.overwrite,
-            self.max_rate or math.inf
+            self._max_rate
         )
         connection = session.get_connection()
         try:
@@ -77,10 +90,7 @@ class Import:
         except RuntimeError as error:
             if self._is_reading:  # The error is from `batches`.
                 raise
-            message = str(error)
-            for flag, keyword in _TRANSLATIONS.items():
-                message = message.replace(flag, keyword)
-            raise ImportFailedError(message) from None
+            raise ImportFailedError(translate_message(str(error))) from None
         for job_name in job_names:
             _LOGGER.warning("Table %s stays hidden until the import with %s has finished.",
                             self.name, job_name.decode(errors="replace"))

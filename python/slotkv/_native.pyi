@@ -152,6 +152,52 @@ class ImportOptions:
         __max_rate: float,
     ) -> None: ...
 
+class BackupControl:
+    def is_ready(self) -> bool: ...
+    def request_cut(self) -> None: ...
+    def cancel(self) -> None: ...
+
+class Part:
+    def __init__(self, __index: int, __count: int) -> None: ...
+
+class DumpOptions:
+    def __init__(
+        self,
+        __path: object,
+        __previous_path: object,
+        __tables: list[str],
+        __part: Part,
+        __should_overwrite: bool,
+        __should_resume: bool,
+        __max_rate: float,
+    ) -> None: ...
+
+class RestoreOptions:
+    def __init__(
+        self,
+        __paths: list[object],
+        __tables: list[str],
+        __part: Part,
+        __should_merge: bool,
+        __should_restart: bool,
+        __should_resume: bool,
+        __should_overwrite: bool,
+        __max_rate: float,
+    ) -> None: ...
+
+def run_dump(
+    __connection: Connection,
+    __options: DumpOptions,
+    __control: BackupControl,
+    __on_notice: object,
+    __on_cut: object,
+) -> tuple[int, int, int]: ...
+def run_restore(
+    __connection: Connection,
+    __options: RestoreOptions,
+    __control: BackupControl,
+    __on_notice: object,
+) -> tuple[int, bool]: ...
 def create_version(__connection: Connection, __schema: TableInfo) -> TableInfo: ...
 def publish(
     __connection: Connection, __versions: list[TableInfo], __expected: list[TableInfo] | None

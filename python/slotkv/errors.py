@@ -62,6 +62,10 @@ class ConflictError(Error):
     """The state of a table or of its versions forbids the call."""
 
 
+class BackupFailedError(Error):
+    """A dump or restore has stopped. The message names the cause."""
+
+
 class ImportFailedError(Error):
     """An import has stopped. The message says how to continue."""
 

@@ -5,6 +5,7 @@
 
 #include <cmath>
 
+#include "backup_bindings.h"
 #include "calls.h"
 #include "changes.h"
 #include "client/core/fork_count.h"
@@ -286,6 +287,7 @@ PYBIND11_MODULE(_native, module) {
   DefineScan(module);
   DefineChanges(module);
   DefineVersions(module);
+  DefineBackups(module);
   DefineImport(module);
 }
 

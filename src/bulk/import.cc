@@ -110,19 +110,21 @@ ImportResult ExecuteImport(Client& client, Client& row_client, RowSource& source
                            const ImportPlan& plan, const ImportOptions& options) {
   const Job job(client, plan.command);
   ImportResult result{client::MakeTableInfo(job.GetTable())};
-  result.unfinished_jobs = job.Run([&] {
-    WriteCheckpoint checkpoint = TakeOverCheckpoint(client, source, plan, job, options);
+  std::optional<WriteCheckpoint> checkpoint;
+  job.RunWrites([&] {
+    checkpoint.emplace(TakeOverCheckpoint(client, source, plan, job, options));
     ResumableWriter writer(
-        row_client, checkpoint,
+        row_client, *checkpoint,
         {.max_rate = options.max_rate,
          .has_row_keys = true,
          .may_write_twice = result.table.is_importing || options.should_overwrite});
     result.row_count =
-        WriteRows(source, result.table, writer, checkpoint.GetState()->input_checksum, options);
+        WriteRows(source, result.table, writer, checkpoint->GetState()->input_checksum, options);
     writer.Finish(result.row_count);
     source.CheckContentsUnchanged();
-    return checkpoint;
   });
+  result.unfinished_jobs = job.Finish();
+  checkpoint.value().Remove();
   return result;
 }
 

@@ -13,32 +13,40 @@ Job::Job(Client& client, protocol::BeginJob command) : client_(client) {
   reply_ = client::ChangeCatalog(client, command);
 }
 
-std::vector<protocol::JobRecord> Job::Run(
-    const std::function<WriteCheckpoint()>& write_input) const {
-  WriteCheckpoint checkpoint = [&] {
-    try {
-      return write_input();
-    } catch (const std::runtime_error&) {
-      // The writes of a paused run can time out before a node refuses them. The error would then
-      // advise a repetition, which writes everything again if the successor has finished.
-      if (IsKnownToBeRevoked()) ThrowError("{}", protocol::kSupersededMessage);
+void Job::RunWrites(const std::function<void()>& write_input) const {
+  try {
+    write_input();
+  } catch (const std::runtime_error&) {
+    const std::optional<protocol::CatalogReply> catalog = TryReadJobs();
+    if (!catalog ||
+        std::ranges::count(catalog->jobs, GetToken(), &protocol::JobRecord::token) > 0) {
       throw;
     }
-  }();
-  protocol::CatalogReply reply = client::ChangeCatalog(client_, protocol::FinishJob{GetToken()});
-  checkpoint.Remove();
-  return std::move(reply.jobs);
+    // Another part can finish a restore before this one has the reply to its last write.
+    const auto job = std::ranges::find(catalog->ended_jobs, GetToken(), &protocol::EndedJob::token);
+    if (job != catalog->ended_jobs.end() && job->is_finished) return;
+    // The writes of a paused run can time out before a node refuses them. The error would then
+    // advise a repetition, which writes everything again if the successor has finished.
+    ThrowError("{}", protocol::kSupersededMessage);
+  }
 }
 
-bool Job::IsKnownToBeRevoked() const {
+std::vector<protocol::JobRecord> Job::Finish(protocol::CatalogVersion checked_version) const {
+  return client::ChangeCatalog(client_, protocol::FinishJob{GetToken(), checked_version}).jobs;
+}
+
+std::optional<protocol::CatalogReply> Job::TryReadJobs() const {
   constexpr std::chrono::seconds kTimeout(5);
   try {
-    const protocol::CatalogReply catalog = client::ReadCatalog(
-        client_, {.first_table_id = protocol::kMaxTableId, .includes_jobs = true}, kTimeout);
-    return std::ranges::count(catalog.jobs, GetToken(), &protocol::JobRecord::token) == 0;
+    return ReadJobs(client_, kTimeout);
   } catch (const TableError&) {
-    return false;
+    return std::nullopt;
   }
+}
+
+protocol::CatalogReply ReadJobs(Client& client, Client::Timeout timeout) {
+  return client::ReadCatalogPage(
+      client, {.first_table_id = protocol::kMaxTableId, .includes_jobs = true}, timeout);
 }
 
 }  // namespace slotkv::bulk

@@ -18,15 +18,19 @@ class Job {
   protocol::WriterToken GetToken() const { return reply_.token; }
   const protocol::TableRecord& GetTable() const { return reply_.tables.at(0); }  // Of an import.
 
-  // Calls `write_input`, finishes the job, and removes the checkpoint that it returned. Returns the
-  // other jobs that keep the table hidden.
-  std::vector<protocol::JobRecord> Run(const std::function<WriteCheckpoint()>& write_input) const;
+  // Calls `write_input`. If that fails because the token is revoked, the error says so.
+  void RunWrites(const std::function<void()>& write_input) const;
+  // Returns the jobs that keep the tables hidden. See protocol::FinishJob.
+  std::vector<protocol::JobRecord> Finish(protocol::CatalogVersion checked_version = 0) const;
 
  private:
-  bool IsKnownToBeRevoked() const;
+  std::optional<protocol::CatalogReply> TryReadJobs() const;
 
   Client& client_;
   protocol::CatalogReply reply_;
 };
+
+// Returns the catalog without its tables.
+protocol::CatalogReply ReadJobs(Client& client, Client::Timeout timeout = {});
 
 }  // namespace slotkv::bulk

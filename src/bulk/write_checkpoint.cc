@@ -13,7 +13,7 @@ namespace slotkv::bulk {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WriteCheckpoint::Range, end_position, nonce_seed, timestamp_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WriteCheckpoint::State, token, contents_id, written_position,
                                    unlogged_position, resolved_position, refused_nonces,
-                                   input_checksum, ranges)
+                                   input_checksum, is_complete, ranges)
 
 namespace {
 
@@ -32,10 +32,12 @@ std::optional<std::string> ReadValue(Client& client, std::string_view key) {
   return value;
 }
 
-std::optional<WriteCheckpoint::State> DecodeState(const std::string& value) {
+}  // namespace
+
+std::optional<WriteCheckpoint::State> WriteCheckpoint::State::Decode(std::string_view value) {
   try {
     const nlohmann::json fields = nlohmann::json::parse(value);
-    WriteCheckpoint::State state;
+    State state;
     fields.get_to(state);
     const bool is_valid =
         fields.at("version") == kFormatVersion &&
@@ -45,8 +47,6 @@ std::optional<WriteCheckpoint::State> DecodeState(const std::string& value) {
     return std::nullopt;
   }
 }
-
-}  // namespace
 
 void CheckLegacyCheckpoint(Client& client, std::string_view task_name, bool should_restart) {
   const std::string key = fmt::format("{}{}", kCheckpointKeyPrefix, task_name);
@@ -78,7 +78,7 @@ WriteCheckpoint::WriteCheckpoint(Client& client, protocol::TableId table_id, uin
       key_(fmt::format("{}job:{}:{:016x}", kCheckpointKeyPrefix, table_id, input_id)),
       value_(ReadValue(client, key_).value_or("")) {
   if (value_.empty()) return;
-  state_ = DecodeState(value_);
+  state_ = State::Decode(value_);
   if (!state_) {
     ThrowError("the checkpoint {} is malformed; delete that key to write everything again", key_);
   }

@@ -33,6 +33,7 @@ class WriteCheckpoint {
   };
 
   struct State {
+    static std::optional<State> Decode(std::string_view value);  // nullopt if it is malformed.
     uint64_t GetReservedPosition() const {
       return ranges.empty() ? written_position : ranges.back().end_position;
     }
@@ -48,7 +49,8 @@ class WriteCheckpoint {
     uint64_t resolved_position = 0;
     std::set<uint64_t> refused_nonces;
     uint64_t input_checksum = 0;  // Of an import's items before GetReservedPosition().
-    std::vector<Range> ranges;    // No item after them has been sent.
+    bool is_complete = false;   // Of a part of a restore: the run `token` will write nothing more.
+    std::vector<Range> ranges;  // No item after them has been sent.
   };
 
   // Loads the checkpoint of an input. `table_id` is zero for a restore.

@@ -11,6 +11,7 @@ from harness.batch_proxy import open_batch_proxy
 from harness.bulk import (ArrayFiles, export_table, get_error, get_write_position,
                           import_arrays, kill_process_when, list_tables, make_rows, read_values,
                           start_cli, write_values)
+from harness.dump import read_records, read_synced_bytes
 from harness.programs import (MAX_KEY_BYTES, MAX_VALUE_BYTES, TIMEOUT_SECONDS, finish_process,
                               wait_until)
 
@@ -155,19 +156,19 @@ def test_slots_that_restart_on_another_node_have_each_row_once(cluster, other_cl
     ids, rows = import_rows_of_few_slots(cluster, tmp_path)
     files = ArrayFiles(tmp_path, "resumed")
     path = tmp_path / "all.dump"
-    commands = {files.checkpoint: ["export", "--table", "items", *files.flags],
-                tmp_path / "all.dump.checkpoint": ["dump", path]}
-    for checkpoint_path, command in commands.items():
-        kill_process_when(start_cli(cluster, *command, "--max-rate=30"),
-                          lambda: list_unfinished_slots(checkpoint_path))
-    for slot in {list_unfinished_slots(checkpoint_path)[0] for checkpoint_path in commands}:
+    export, dump = ["export", "--table", "items", *files.flags], ["dump", path]
+    kill_process_when(start_cli(cluster, *export, "--max-rate=30"),
+                      lambda: list_unfinished_slots(files.checkpoint))
+    # A dump begins with slot 0, whose rows take about 30 s at this rate.
+    kill_process_when(start_cli(cluster, *dump, "--max-rate=1"),
+                      lambda: read_synced_bytes(tmp_path / "all.dump.checkpoint") > rows[0].nbytes)
+    for slot in {list_unfinished_slots(files.checkpoint)[0], 0}:
         target = (find_leader(cluster, slot) + 1) % 3
         cluster.run_cli("cluster", "move-slots", "--slots", slot, "--to", target)
-    for command in commands.values():
-        result = cluster.run_cli(*command, "--resume")
-        assert "Resuming after" in result.stderr
+    for command in (export, dump):
+        assert "Resuming after" in cluster.run_cli(*command, "--resume").stderr
     files.assert_contents(ids, rows)
-    assert int(result.stdout.split()[1]) > len(ids) + 1, "no slot has restarted"
+    assert read_records(path)[2], "no slot has restarted"
     other_cluster.run_cli("restore", path)
     export_table(other_cluster, tmp_path, "items").assert_contents(ids, rows)
 

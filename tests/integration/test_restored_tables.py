@@ -109,7 +109,7 @@ def test_rows_of_an_aborted_restore_are_listed_dropped_and_never_adopted(
     export_table(other_cluster, tmp_path, "items").assert_contents(IDS[:1], ROWS[:1])
 
 
-def test_dump_omits_the_tables_that_change_during_it(cluster, other_cluster, tmp_path):
+def test_dump_has_the_tables_of_its_cut(cluster, other_cluster, tmp_path):
     other_cluster.create()
     path = tmp_path / "all.dump"
     for name in ("kept", "dropped", "replaced"):
@@ -122,14 +122,14 @@ def test_dump_omits_the_tables_that_change_during_it(cluster, other_cluster, tmp
     for drop in [start_cli(cluster, "table", "drop", name) for name in ("dropped", "replaced")]:
         finish_process(drop)
     for name in ("created", "replaced"):
-        import_arrays(cluster, tmp_path, name, IDS, ROWS)
-    messages = cluster.run_cli("dump", path, "--resume").stderr
-    assert [name for name in ("kept", "dropped", "replaced", "created")
-            if f"Omitting table {name}:" not in messages] == ["kept"]
+        import_arrays(cluster, tmp_path, name, IDS, ROWS + 1)
+    assert "Resuming after" in cluster.run_cli("dump", path, "--resume").stderr
     other_cluster.run_cli("restore", path)
-    assert list(list_tables(other_cluster)) == ["kept"]
-    export_table(other_cluster, tmp_path, "kept").assert_contents(IDS, ROWS)
-    assert count_rows(other_cluster) == len(IDS) + 1
+    expected_rows = {"created": ROWS + 1, "kept": ROWS, "replaced": ROWS + 1}
+    assert list(list_tables(other_cluster)) == list(expected_rows)
+    for name, rows in expected_rows.items():
+        export_table(other_cluster, tmp_path, name).assert_contents(IDS, rows)
+    assert count_rows(other_cluster) == 3 * len(IDS) + 1
     assert read_values(other_cluster)[binary_key] == b"value"
 
 

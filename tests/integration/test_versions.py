@@ -8,11 +8,9 @@ import numpy
 import pytest
 from redis.crc import key_slot
 
-from harness.bulk import (
-    ArrayFiles, connect_native_client, continue_process, export_table, get_error,
-    get_write_position, import_client_package, kill_process_when, make_rows, pause_process_when,
-    start_cli
-)
+from harness.bulk import (ArrayFiles, connect_native_client, export_table, get_error,
+                          get_write_position, import_client_package, kill_process_when, make_rows,
+                          start_cli)
 from harness.catalog import encode_row_key
 from harness.programs import MIB, TIMEOUT_SECONDS
 from harness.wire import fetch_replicas
@@ -142,13 +140,18 @@ def test_getrows_follows_a_publication_unless_it_names_a_version(cluster):
             assert rows == [[(OLD_ROWS, NEW_ROWS)[index][7].tobytes()], [OLD_ROWS[7].tobytes()]]
 
 
-def test_dump_fails_if_it_loses_the_live_version(cluster, tmp_path):
+def test_dump_has_the_version_that_is_live_at_its_cut(cluster, tmp_path):
     cluster.create()
     with connect_native_client(cluster) as client:
         old = client.import_batches("items", [OLD_ROWS])
-        dump = pause_process_when(start_cli(cluster, "dump", tmp_path / "dump", "--max-rate=80"),
-                                  (tmp_path / "dump.checkpoint").exists)
+        commands = [["dump", tmp_path / "all"], ["dump", tmp_path / "items", "--table=items"]]
+        for command in commands:
+            kill_process_when(start_cli(cluster, *command, "--max-rate=5"),
+                              command[1].with_suffix(".checkpoint").exists)
         client.publish([client.import_batches("items", [NEW_ROWS], new_version=True)])
         client.drop_version(old)
-    assert "replaced and dropped" in continue_process(dump, expected_status=1).stderr
-    assert not (tmp_path / "dump").exists()
+    for command in commands:
+        assert "Resuming after" in cluster.run_cli(*command, "--resume").stderr
+    for command in commands:
+        cluster.run_cli("restore", command[1], "--table=items")
+        export_table(cluster, tmp_path, "items").assert_contents(IDS, NEW_ROWS)

@@ -45,7 +45,7 @@ class ImportInput final : public bulk::RowSource {
   void CheckContentsUnchanged() override;
 
  private:
-  const File& GetIdsFile() const { return (ids_ ? *ids_ : rows_).GetFile(); }
+  const bulk::File& GetIdsFile() const { return (ids_ ? *ids_ : rows_).GetFile(); }
   size_t GetIdWordCount() const { return ids_ && ids_->HasWideIds() ? 2 : 1; }
   size_t GetRowBytes() const { return MakeSchema().GetRowBytes(); }
   void ReadIds(uint64_t first_row, std::span<uint64_t> ids);
@@ -57,7 +57,7 @@ class ImportInput final : public bulk::RowSource {
 
   std::optional<NpyReader> ids_;
   NpyReader rows_;
-  // Read before File::TrackMappedWrites(), so that a store between the two is noticed.
+  // Read before bulk::File::TrackMappedWrites(), so that a store between the two is noticed.
   const std::string attributes_ = ReadAttributes();
   bool tracks_mapped_writes_ = false;
   std::map<uint64_t, uint64_t> checksums_;  // Of prefixes, by row count.

@@ -30,7 +30,7 @@ std::string FormatPaths(const ImportInput& input) {
 std::string FormatMigratedNamePrefix(const ImportInput& input) {
   constexpr uint64_t kSampleCount = 64;
   constexpr uint64_t kSampleBytes = 4096;
-  const File ids_file(input.GetIdsPath(), O_RDONLY);
+  const bulk::File ids_file(input.GetIdsPath(), O_RDONLY);
   const uint64_t file_bytes = ids_file.GetSize();
   uint64_t checksum = file_bytes;
   for (uint64_t index = 0; index < kSampleCount; ++index) {

@@ -223,7 +223,7 @@ void CheckDataSize(const NpyHeader& header, uint64_t file_size) {
              expected_size, size);
 }
 
-NpyHeader ParseFile(const File& file, bool is_ids_file) {
+NpyHeader ParseFile(const bulk::File& file, bool is_ids_file) {
   const uint64_t file_size = file.GetSize();
   if (file_size == 0) ThrowError("it is empty");
   const std::string preamble = file.Read(0, std::min<uint64_t>(file_size, kMaxPreambleBytes));
@@ -251,7 +251,7 @@ NpyHeader ParseFile(const File& file, bool is_ids_file) {
 
 }  // namespace
 
-NpyHeader ReadNpyHeader(const File& file, bool is_ids_file) {
+NpyHeader ReadNpyHeader(const bulk::File& file, bool is_ids_file) {
   try {
     return ParseFile(file, is_ids_file);
   } catch (const std::runtime_error& error) {

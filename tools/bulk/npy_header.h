@@ -6,8 +6,8 @@
 #include <string>
 #include <vector>
 
+#include "bulk/file.h"
 #include "slotkv/table.h"
-#include "tools/bulk/file.h"
 
 namespace slotkv::tools {
 
@@ -25,7 +25,7 @@ struct NpyHeader {
 
 // Throws an error that names the cause unless `file` holds exactly one whole array of a DataType,
 // or of 16-byte strings if `is_ids_file`.
-NpyHeader ReadNpyHeader(const File& file, bool is_ids_file);
+NpyHeader ReadNpyHeader(const bulk::File& file, bool is_ids_file);
 
 // Returns the header of a little-endian array in C order. Without `dtype`, its elements are 16-byte
 // IDs. Requires: at most two dimensions.

@@ -13,7 +13,7 @@ class NpyReader {
  public:
   explicit NpyReader(const std::filesystem::path& path, bool is_ids_file = false);
 
-  const File& GetFile() const { return file_; }
+  const bulk::File& GetFile() const { return file_; }
   const NpyHeader& GetHeader() const { return header_; }
   uint64_t GetRowCount() const { return header_.shape.front(); }
   uint64_t GetDimension() const { return header_.shape.size() == 1 ? 1 : header_.shape.back(); }
@@ -37,7 +37,7 @@ class NpyReader {
   // Makes `columns_` cover `row_count` rows from `first_row` on.
   void LoadColumns(uint64_t first_row, size_t row_count);
 
-  File file_;
+  bulk::File file_;
   NpyHeader header_;
   // In Fortran order: a range of rows, column by column.
   std::vector<char> columns_;

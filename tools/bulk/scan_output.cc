@@ -20,6 +20,9 @@ namespace tools {
 namespace {
 
 namespace fs = std::filesystem;
+using bulk::AppendSuffix;
+using bulk::File;
+using bulk::SyncParentDirectory;
 using nlohmann::json;
 using std::chrono::steady_clock;
 
@@ -28,8 +31,6 @@ constexpr std::chrono::seconds kCheckpointInterval(1);
 // A daily job that passes --resume must not mix yesterday's values into today's output.
 constexpr std::chrono::hours kMaxCheckpointAge(12);
 constexpr size_t kTailBytes = 4 * kKiB;
-
-fs::path AppendSuffix(fs::path path, std::string_view suffix) { return path += suffix; }
 
 bool IsTooOld(const fs::path& checkpoint_path) {
   return fs::last_write_time(checkpoint_path) <
@@ -48,17 +49,11 @@ bool MatchesDescription(const File& file, const json& description) {
   return file.GetSize() >= size && ComputeTailChecksum(file, size) == checksum;
 }
 
-}  // namespace
-
 double GetFinishedFraction(const Scanner& scanner) {
   return static_cast<double>(scanner.GetFinishedSlotCount()) / kSlotCount;
 }
 
-void ReadPagesOrThrow(Scanner& scanner, std::string_view advice) {
-  const Status status = scanner.ReadPages();
-  if (status == Status::kOk) return;
-  ThrowError("a scan failed: {} {}", DescribeStatus(status), advice);
-}
+}  // namespace
 
 ScanOutput::ScanOutput(Options options)
     : options_(std::move(options)),
@@ -89,7 +84,10 @@ void ScanOutput::RunScan(Client& client, const ScanOptions& scan_options, std::s
   RateLimiter limiter;
   auto checkpoint_time = steady_clock::now() + kCheckpointInterval;
   while (!scanner.IsDone()) {
-    ReadPagesOrThrow(scanner, "To continue, repeat the command with --resume.");
+    if (const Status status = scanner.ReadPages(); status != Status::kOk) {
+      ThrowError("a scan failed: {} To continue, repeat the command with --resume.",
+                 DescribeStatus(status));
+    }
     const uint64_t previous_count = record_count_;
     for (const ScanItem& page : scanner.GetPages()) {
       if (page.has_restarted) superseded_.restart_indexes[page.cursor.slot] = record_count_;
@@ -137,15 +135,7 @@ void ScanOutput::RenameFiles(size_t first_index) {
 
 void ScanOutput::CheckPathsAreFree(size_t first_index) const {
   for (const fs::path& path : std::span(options_.paths).subspan(first_index)) {
-    const fs::file_status status = fs::symlink_status(path);
-    if (path.filename().empty() || path == "-" ||
-        (fs::exists(status) && !fs::is_regular_file(status))) {
-      ThrowError("the output {:?} is a directory, link, pipe or device; expected a regular file",
-                 path.string());
-    }
-    if (fs::exists(status) && !options_.should_overwrite) {
-      ThrowError("{} exists; pass --overwrite to replace it", path.string());
-    }
+    bulk::CheckOutputPath(path, options_.should_overwrite);
   }
 }
 
@@ -161,7 +151,6 @@ std::optional<std::string> ScanOutput::LoadCheckpoint() try {
       checkpoint.at("is_publishing") ? ResumeRenames(checkpoint) : ResumeScan(checkpoint);
   if (problem) return problem;
   checkpoint.at("start_time").get_to(start_time_);
-  checkpoint.at("start_records").get_to(options_.start_records);
   checkpoint.at("scan").get_to(state_);
   checkpoint.at("record_count").get_to(record_count_);
   checkpoint.at("restart_indexes").get_to(superseded_.restart_indexes);
@@ -210,13 +199,10 @@ std::optional<std::string> ScanOutput::ResumeRenames(const json& checkpoint) {
 
 // After a power loss, the checkpoint of a scan may be an earlier one or damaged, and both are safe.
 void ScanOutput::SaveCheckpoint(bool is_publishing) {
-  json checkpoint = {{"source", options_.source},
-                     {"start_time", start_time_},
-                     {"start_records", options_.start_records},
-                     {"is_publishing", is_publishing},
-                     {"scan", state_},
-                     {"record_count", record_count_},
-                     {"restart_indexes", superseded_.restart_indexes}};
+  json checkpoint = {
+      {"source", options_.source},      {"start_time", start_time_},
+      {"is_publishing", is_publishing}, {"scan", state_},
+      {"record_count", record_count_},  {"restart_indexes", superseded_.restart_indexes}};
   for (File& file : files_) {
     file.Sync();
     checkpoint["files"].push_back({file.GetSize(), ComputeTailChecksum(file, file.GetSize())});

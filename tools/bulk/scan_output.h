@@ -1,33 +1,25 @@
 #pragma once
 
 #include <functional>
-#include <map>
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "bulk/file.h"
 #include "slotkv/scan.h"
-#include "tools/bulk/file.h"
 #include "tools/bulk/superseded_records.h"
 
 namespace slotkv::tools {
-
-double GetFinishedFraction(const Scanner& scanner);
-// Calls Scanner::ReadPages(), and throws if it fails. The error ends with `advice`.
-void ReadPagesOrThrow(Scanner& scanner, std::string_view advice = "Repeat the command to resume.");
 
 // The files that a scan of the whole cluster is written to, and the checkpoint from which it
 // resumes. Each file is PATH.partial until Publish(); the checkpoint is the first PATH.checkpoint.
 // Every method throws an error that names the cause.
 class ScanOutput {
  public:
-  using Records = std::map<std::string, std::string>;  // By key.
-
   struct Options {
     std::vector<std::filesystem::path> paths;
-    std::string source;     // Identifies what is scanned. Another source's checkpoint is discarded.
-    Records start_records;  // Read before this run. A resumed run gets those of the first.
+    std::string source;  // Identifies what is scanned. Another source's checkpoint is discarded.
     bool should_overwrite = false;
     bool should_resume = false;
     double max_rate = 0;  // In records per second.
@@ -42,8 +34,7 @@ class ScanOutput {
 
   // Returns whether the constructor has published the resumed output, so that no work remains.
   bool IsPublished() const { return is_published_; }
-  const Records& GetStartRecords() const { return options_.start_records; }
-  File& GetFile(size_t index) { return files_[index]; }
+  bulk::File& GetFile(size_t index) { return files_[index]; }
   // Both include the records that preceded an interruption.
   uint64_t GetRecordCount() const { return record_count_; }
   const SupersededRecords& GetSupersededRecords() const { return superseded_; }
@@ -72,7 +63,7 @@ class ScanOutput {
 
   Options options_;
   const std::filesystem::path checkpoint_path_;
-  std::vector<File> files_;
+  std::vector<bulk::File> files_;
   std::string start_time_;  // Of the first run.
   bool is_published_ = false;
   ScanState state_;

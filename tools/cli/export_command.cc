@@ -26,7 +26,7 @@ struct ExportFlags : BulkFlags {
 // The rows of an output array. Its header is zero until Finish(), so NumPy refuses a partial file.
 class OutputArray {
  public:
-  OutputArray(File& file, size_t row_bytes) : file_(file), row_bytes_(row_bytes) {
+  OutputArray(bulk::File& file, size_t row_bytes) : file_(file), row_bytes_(row_bytes) {
     if (file.GetSize() == 0) file.Truncate(kEncodedNpyHeaderBytes);
   }
 
@@ -54,7 +54,7 @@ class OutputArray {
  private:
   uint64_t GetOffset(uint64_t row) const { return kEncodedNpyHeaderBytes + row * row_bytes_; }
 
-  File& file_;
+  bulk::File& file_;
   const size_t row_bytes_;
   std::string buffer_;
 };

@@ -15,15 +15,7 @@
 namespace slotkv::tools {
 
 using slotkv::ThrowError;
-
-// Throws the message followed by the description of errno.
-template <typename... Arguments>
-[[noreturn]] void ThrowSystemError(fmt::format_string<Arguments...> format,
-                                   Arguments&&... arguments) {
-  const int error_number = errno;
-  throw std::system_error(error_number, std::generic_category(),
-                          fmt::format(format, std::forward<Arguments>(arguments)...));
-}
+using slotkv::ThrowSystemError;
 
 inline void ThrowIfError(const absl::Status& status) {
   if (!status.ok()) throw std::runtime_error(std::string(status.message()));

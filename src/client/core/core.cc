@@ -228,10 +228,20 @@ bool Core::IsLeaderResponsive(SlotId slot, Instant now) const {
 
 SlotId Core::DrawCatalogSlot(Instant now) {
   constexpr int kMaxDrawCount = 32;
-  for (int draw_count = 1;; ++draw_count) {
+  for (int draw_count = 0; draw_count < kMaxDrawCount; ++draw_count) {
     const auto slot = static_cast<SlotId>(random_.DrawNonZero() % kSlotCount);
-    if (draw_count == kMaxDrawCount || IsLeaderResponsive(slot, now)) return slot;
+    if (IsLeaderResponsive(slot, now)) return slot;
   }
+  // Few slots have a responsive leader, or any leader at all.
+  SlotId fallback_slot = 0;
+  const uint64_t first_slot = random_.DrawNonZero() % kSlotCount;
+  const uint64_t stride = random_.DrawNonZero() | 1;
+  for (size_t index = 0; index < kSlotCount; ++index) {
+    const auto slot = static_cast<SlotId>((first_slot + index * stride) % kSlotCount);
+    if (IsLeaderResponsive(slot, now)) return slot;
+    if (cluster_.FindLeaderLink(slot) != nullptr) fallback_slot = slot;
+  }
+  return fallback_slot;
 }
 
 void Core::RerouteCatalogRequest(Call& call, Instant now) {

@@ -66,6 +66,7 @@ enum class VersionRole : uint8_t {
   kMaxValue = kReplaced,
 };
 
+// Dumps have its encoding too, so a change of the fields needs a new version of their format.
 struct TableRecord {
   static auto GetFields(auto& self) {
     return std::tie(self.id, self.definition, self.state, self.restore_id, self.drop_version,
@@ -91,10 +92,22 @@ struct TableRecord {
   std::string attributes;
 };
 
-// One run of an import or a restore.
+// One of the processes that share a restore.
+struct JobPart {
+  static constexpr uint32_t kMaxCount = 512;
+
+  static auto GetFields(auto& self) { return std::tie(self.index, self.count); }
+  bool operator==(const JobPart&) const = default;
+  bool IsValid() const { return index < count && count <= kMaxCount; }
+
+  uint32_t index = 0;
+  uint32_t count = 1;
+};
+
+// One run of an import, or of one part of a restore.
 struct JobRecord {
   static auto GetFields(auto& self) {
-    return std::tie(self.token, self.table_id, self.name, self.input_id, self.run_id);
+    return std::tie(self.token, self.table_id, self.name, self.input_id, self.run_id, self.part);
   }
   bool operator==(const JobRecord&) const = default;
 
@@ -103,12 +116,13 @@ struct JobRecord {
   std::string name;
   uint64_t input_id = 0;  // Identifies the contents of the input.
   uint64_t run_id = 0;    // Random. A repeated BeginJob of the run gets the same token.
+  JobPart part;
 };
 
 struct EndedJob {
   static auto GetFields(auto& self) {
     return std::tie(self.token, self.table_id, self.name_hash, self.input_id, self.end_version,
-                    self.is_finished, self.table_name_hash);
+                    self.is_finished, self.table_name_hash, self.part);
   }
   bool operator==(const EndedJob&) const = default;
 
@@ -119,6 +133,7 @@ struct EndedJob {
   CatalogVersion end_version = 0;
   bool is_finished = false;      // Otherwise it was superseded, or its table was dropped.
   uint64_t table_name_hash = 0;  // Zero for a restore.
+  JobPart part;
 };
 
 // One name of a publication.
@@ -186,7 +201,7 @@ struct ForgetTable {
 struct BeginJob {
   static auto GetFields(auto& self) {
     return std::tie(self.definition, self.name, self.input_id, self.run_id, self.start_version,
-                    self.replaced_token, self.table_id, self.creates_version);
+                    self.replaced_token, self.table_id, self.creates_version, self.part);
   }
 
   std::optional<TableDefinition> definition;  // nullopt for a restore.
@@ -198,6 +213,7 @@ struct BeginJob {
   // An import writes the version `table_id`, or a new staged one, or by default the published one.
   TableId table_id = 0;
   bool creates_version = false;
+  JobPart part;
 };
 
 struct AddTables {
@@ -222,9 +238,12 @@ struct AddTables {
 };
 
 struct FinishJob {
-  static auto GetFields(auto& self) { return std::tie(self.token); }
+  static auto GetFields(auto& self) { return std::tie(self.token, self.checked_version); }
 
   WriterToken token = 0;
+  // For a restore of several parts: the job that each part had at this version has written all of
+  // its records.
+  CatalogVersion checked_version = 0;
 };
 
 // version_rules.h has the rules of these three.

@@ -18,6 +18,10 @@ CommandResult RefuseAsSuperseded() {
   return CommandResult::Refuse(kSuperseded, std::string(kSupersededMessage));
 }
 
+bool IsSameRestore(const auto& job, const auto& other) {
+  return job.table_id == 0 && job.input_id == other.input_id && job.part.count == other.part.count;
+}
+
 // Selects the jobs that conflict with a BeginJob.
 class ConflictFilter {
  public:
@@ -34,7 +38,11 @@ class ConflictFilter {
 
  private:
   bool HasSameInput(const auto& job, uint64_t name_hash) const {
-    return table_id_ == 0 || name_hash == name_hash_ || job.input_id == command_.input_id ||
+    if (table_id_ == 0) {
+      const bool is_other_part = IsSameRestore(job, command_) && job.part != command_.part;
+      return name_hash == name_hash_ && !is_other_part;
+    }
+    return name_hash == name_hash_ || job.input_id == command_.input_id ||
            job.token == command_.replaced_token;
   }
 
@@ -63,6 +71,11 @@ std::optional<CommandResult> CheckTarget(const BeginJob& command, const TableRec
         kInvalidArgument,
         fmt::format("a job needs a name of at most {} bytes, and a nonzero input_id and run_id",
                     kMaxJobNameBytes));
+  }
+  if (!command.part.IsValid() || (command.definition && command.part.count > 1)) {
+    return CommandResult::Refuse(
+        kInvalidArgument,
+        fmt::format("the job cannot be part {} of {}", command.part.index, command.part.count));
   }
   if (!command.definition) return std::nullopt;
   if (const auto error = CheckTableDefinition(*command.definition)) {
@@ -164,6 +177,21 @@ void PublishRestoredTables(uint64_t restore_id, Catalog& catalog) {
   for (const TableId table_id : table_ids) catalog.MarkTableLive(table_id);
 }
 
+CommandResult FinishRestore(const JobRecord& job, CatalogVersion checked_version,
+                            Catalog& catalog) {
+  std::vector<JobRecord> jobs = ListJobs(catalog, 0);
+  std::erase_if(jobs, [&](const JobRecord& other) {
+    return !IsSameRestore(other, job) || other.name != job.name;
+  });
+  // A part that has begun again since the check may be writing.
+  if (job.part.count > 1 && (jobs.size() < job.part.count || jobs.back().token > checked_version)) {
+    return {{.jobs = std::move(jobs)}};
+  }
+  PublishRestoredTables(job.input_id, catalog);
+  for (const JobRecord& part_job : jobs) catalog.EndJob(part_job.token, /*is_finished=*/true);
+  return {};
+}
+
 }  // namespace
 
 CommandResult ExecuteCommand(const BeginJob& command, Catalog& catalog) {
@@ -172,7 +200,10 @@ CommandResult ExecuteCommand(const BeginJob& command, Catalog& catalog) {
   const auto own_job = std::ranges::find(catalog.GetJobs(), command.run_id, &JobRecord::run_id);
   if (own_job != catalog.GetJobs().end()) return MakeBeginResult(command, *own_job, catalog);
 
-  JobRecord job{.name = command.name, .input_id = command.input_id, .run_id = command.run_id};
+  JobRecord job{.name = command.name,
+                .input_id = command.input_id,
+                .run_id = command.run_id,
+                .part = command.part};
   if (command.definition)
     job.table_id = table != nullptr ? table->id : catalog.GetLastTableId() + 1;
   const ConflictFilter conflicts(command, job.table_id);
@@ -241,11 +272,8 @@ CommandResult ExecuteCommand(const AddTables& command, Catalog& catalog) {
 
 CommandResult ExecuteCommand(const FinishJob& command, Catalog& catalog) {
   if (const JobRecord* const job = catalog.FindJob(command.token)) {
-    if (job->table_id == 0) {
-      PublishRestoredTables(job->input_id, catalog);
-    } else if (ListJobs(catalog, job->table_id).size() == 1) {
-      catalog.MarkTableLive(job->table_id);
-    }
+    if (job->table_id == 0) return FinishRestore(*job, command.checked_version, catalog);
+    if (ListJobs(catalog, job->table_id).size() == 1) catalog.MarkTableLive(job->table_id);
     catalog.EndJob(command.token, /*is_finished=*/true);
   }
   const auto job = std::ranges::find(catalog.GetEndedJobs(), command.token, &EndedJob::token);

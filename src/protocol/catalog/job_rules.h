@@ -1,9 +1,10 @@
 // The commands of imports and restores. See docs/formats/tables.md.
 //
-// Two jobs *conflict* if both are restores, or if they import into one table and have the same name
-// or the same `input_id`. Of two conflicting runs, the one that begins later revokes the other's
-// token. A run cannot begin once a conflicting one has begun or ended since its `start_version`. So
-// a run that was paused at any point writes nothing after its successor has received a token.
+// Two jobs *conflict* if they import into one table and have the same name or the same `input_id`,
+// or if they are restores with the same name, other than two parts of one input. Of two conflicting
+// runs, the one that begins later revokes the other's token. A run cannot begin once a conflicting
+// one has begun or ended since its `start_version`. So a run that was paused at any point writes
+// nothing after its successor has received a token.
 #pragma once
 
 #include "protocol/catalog/catalog.h"
@@ -27,6 +28,7 @@ CommandResult ExecuteCommand(const BeginJob& command, Catalog& catalog);
 CommandResult ExecuteCommand(const AddTables& command, Catalog& catalog);
 
 // Makes the job's tables live, or else returns the other jobs that keep its table in kImporting.
+// The parts of a restore finish together, or else the result has their jobs.
 CommandResult ExecuteCommand(const FinishJob& command, Catalog& catalog);
 
 }  // namespace slotkv::protocol

@@ -143,7 +143,7 @@ def begin_job(cluster: Cluster, run_id: int, table_name: str | None = None) -> i
     """Takes over the import of `table_name`, or else the restore, and returns the new token."""
     definition = [True, table_name, *ROW_SCHEMA] if table_name else [False]
     version = query_catalog(cluster, "any").version
-    fields = [*definition, "input", 1, run_id, version, 0, 0, False]
+    fields = [*definition, "input" if table_name else "", 1, run_id, version, 0, 0, False, 0, 1]
     return execute_command(cluster, BEGIN_JOB, *fields).token
 
 
@@ -155,7 +155,7 @@ def create_tables(cluster: Cluster, names: Sequence[str]) -> None:
         chunk = names[start:start + chunk_size]
         fields = [field for name in chunk for field in (name, *ROW_SCHEMA, 0, 0, 0)]
         execute_command(cluster, ADD_TABLES, token, len(chunk), *fields, 0)
-    execute_command(cluster, FINISH_JOB, token)
+    execute_command(cluster, FINISH_JOB, token, 0)
 
 
 def encode_row_key(table_id: int, row_id: int) -> bytes:

@@ -1,4 +1,4 @@
-#include "tools/bulk/file.h"
+#include "bulk/file.h"
 
 #include <gtest/gtest.h>
 #include <unistd.h>
@@ -30,7 +30,7 @@ TEST(FileTest, DoesNotLockAFileThatWasPublishedAfterItWasOpened) {
   const std::string partial_path = path + ".partial";
   WriteFile(partial_path, "complete");
   before_next_lock = [&] { std::filesystem::rename(partial_path, path); };
-  File::OpenLocked(partial_path).Write(0, "new");
+  bulk::File::OpenLocked(partial_path).Write(0, "new");
   EXPECT_EQ(ReadFile(path), "complete");
   EXPECT_EQ(ReadFile(partial_path), "new");
   std::filesystem::remove(path);

@@ -150,5 +150,56 @@ TEST_F(JobRulesTest, RestoreKeepsItsTablesAcrossRunsAndPublishesThemTogether) {
   EXPECT_EQ(GetState("kept"), TableState::kLive);
 }
 
+TEST_F(JobRulesTest, PartsOfARestoreFinishTogether) {
+  const auto begin_part = [this](uint32_t index) {
+    BeginJob command = StartRestore(7);
+    command.part = {index, 2};
+    return Execute(command).token;
+  };
+  const WriterToken first = begin_part(0);
+  Execute(AddTables{first, {{MakeDefinition("items")}}});
+  EXPECT_EQ(Execute(FinishJob{first, catalog_.GetVersion()}).jobs.size(), 1);
+  const WriterToken replaced = begin_part(1);
+  const CatalogVersion checked_version = catalog_.GetVersion();
+  const WriterToken second = begin_part(1);
+  EXPECT_EQ(awaited_barrier_version_, second);
+  EXPECT_EQ(Execute(FinishJob{replaced, second}).status, kSuperseded);
+  EXPECT_EQ(Execute(FinishJob{first, checked_version}).jobs.size(), 2);
+  EXPECT_EQ(GetState("items"), TableState::kImporting);
+
+  EXPECT_THAT(Execute(FinishJob{second, second}).jobs, testing::IsEmpty());
+  EXPECT_EQ(GetState("items"), TableState::kLive);
+  EXPECT_THAT(catalog_.GetJobs(), testing::IsEmpty());
+  EXPECT_EQ(Execute(FinishJob{first}).status, kOk);
+}
+
+TEST_F(JobRulesTest, RestoreReplacesThoseOfItsNameExceptItsOtherParts) {
+  struct TestCase {
+    std::string job_name;
+    uint64_t dump_id;
+    JobPart part;
+    CatalogStatus expected_status;
+    bool is_replacement_expected;
+  };
+  for (const TestCase& test_case :
+       {TestCase{"", 7, {1, 2}, kOk, false},
+        {"", 7, {0, 2}, kOk, true},
+        {"", 7, {1, 3}, kOk, true},
+        {"", 8, {1, 2}, kOk, true},
+        {"tables", 8, {0, 2}, kOk, false},
+        {"", 8, {2, 2}, kInvalidArgument, false},
+        {"", 8, {0, JobPart::kMaxCount + 1}, kInvalidArgument, false}}) {
+    BeginJob command = StartRestore(7);
+    command.part = {0, 2};
+    const WriterToken token = Execute(command).token;
+    SCOPED_TRACE(token);
+    command = StartRestore(test_case.dump_id);
+    command.name = test_case.job_name;
+    command.part = test_case.part;
+    EXPECT_EQ(Execute(command).status, test_case.expected_status);
+    EXPECT_EQ(catalog_.FindJob(token) == nullptr, test_case.is_replacement_expected);
+  }
+}
+
 }  // namespace
 }  // namespace slotkv::protocol

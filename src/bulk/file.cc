@@ -1,4 +1,4 @@
-#include "tools/bulk/file.h"
+#include "bulk/file.h"
 
 #include <fcntl.h>
 #include <linux/magic.h>
@@ -6,9 +6,9 @@
 #include <sys/stat.h>
 #include <sys/statfs.h>
 
-#include "tools/common/errors.h"
+#include "base/throw_error.h"
 
-namespace slotkv::tools {
+namespace slotkv::bulk {
 namespace {
 
 struct stat GetAttributes(const FileDescriptor& descriptor, const std::filesystem::path& path) {
@@ -107,6 +107,17 @@ void File::Rename(const std::filesystem::path& path) {
   SyncParentDirectory(path);
 }
 
+void CheckOutputPath(const std::filesystem::path& path, bool should_overwrite) {
+  const std::filesystem::file_status status = symlink_status(path);
+  if (path.filename().empty() || path == "-" || (exists(status) && !is_regular_file(status))) {
+    ThrowError("the output {:?} is a directory, link, pipe or device; expected a regular file",
+               path.string());
+  }
+  if (exists(status) && !should_overwrite) {
+    ThrowError("{} exists; pass --overwrite to replace it", path.string());
+  }
+}
+
 void SyncParentDirectory(const std::filesystem::path& path) {
   const std::filesystem::path directory = std::filesystem::absolute(path).parent_path();
   const FileDescriptor descriptor(open(directory.c_str(), O_RDONLY | O_CLOEXEC));
@@ -115,4 +126,4 @@ void SyncParentDirectory(const std::filesystem::path& path) {
   }
 }
 
-}  // namespace slotkv::tools
+}  // namespace slotkv::bulk

@@ -1,9 +1,9 @@
-#include "tools/bulk/dumped_tables.h"
+#include "bulk/restore/legacy_source.h"
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
-namespace slotkv::tools {
+namespace slotkv::bulk {
 namespace {
 
 using protocol::TableRecord;
@@ -12,7 +12,7 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::ThrowsMessage;
 
-TEST(DumpedTablesTest, ResolvesTheAliasOfAnImportingTable) {
+TEST(LegacySourceTest, ResolvesTheAliasOfAnImportingTable) {
   const protocol::TableDefinition items{"items", protocol::ElementType::kInt8, 1};
   const std::string record = "slotkv-tables 1 0\nitems:importing int8 1 180319906955269 dropped";
   EXPECT_THAT(DecodeCatalogRecord(record), ElementsAre(TableRecord{5, items, kImporting}));
@@ -20,14 +20,14 @@ TEST(DumpedTablesTest, ResolvesTheAliasOfAnImportingTable) {
               ElementsAre(TableRecord{5, items, kDropping}, TableRecord{1029, items, kLive}));
 }
 
-TEST(DumpedTablesTest, ResolvesAnAliasThatOmitsTheLastCharacterOfTheName) {
+TEST(LegacySourceTest, ResolvesAnAliasThatOmitsTheLastCharacterOfTheName) {
   const uint64_t id_field = uint64_t{'z'} << 48 | uint64_t{1} << 44 | uint64_t{1} << 42 | 5;
   const std::string record =
       fmt::format("slotkv-tables 1 0\n{:n>128} int8 1 {} dropped", ':', id_field);
   EXPECT_EQ(DecodeCatalogRecord(record).at(0).definition.name, fmt::format("{:n>128}", 'z'));
 }
 
-TEST(DumpedTablesTest, RefusesInvalidRecords) {
+TEST(LegacySourceTest, RefusesInvalidRecords) {
   EXPECT_THAT([] { DecodeCatalogRecord("slotkv-tables 2"); },
               ThrowsMessage<std::runtime_error>(HasSubstr("format version \"2\"")));
   for (const std::string_view record :
@@ -41,4 +41,4 @@ TEST(DumpedTablesTest, RefusesInvalidRecords) {
 }
 
 }  // namespace
-}  // namespace slotkv::tools
+}  // namespace slotkv::bulk

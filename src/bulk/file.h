@@ -9,7 +9,7 @@
 
 #include "base/file_descriptor.h"
 
-namespace slotkv::tools {
+namespace slotkv::bulk {
 
 class File {
  public:
@@ -41,7 +41,14 @@ class File {
   FileDescriptor descriptor_;
 };
 
+inline std::filesystem::path AppendSuffix(std::filesystem::path path, std::string_view suffix) {
+  return path += suffix;
+}
+
+// Throws unless `path` is absent, or is a regular file and `should_overwrite`.
+void CheckOutputPath(const std::filesystem::path& path, bool should_overwrite);
+
 // Makes the creation, renaming or removal of `path` durable.
 void SyncParentDirectory(const std::filesystem::path& path);
 
-}  // namespace slotkv::tools
+}  // namespace slotkv::bulk

@@ -1,0 +1,234 @@
+#include "bulk/dump/dump.h"
+
+#include <algorithm>
+
+#include "base/checksum.h"
+#include "base/instrumentation.h"
+#include "base/throw_error.h"
+#include "bulk/dump/dump_plan.h"
+#include "bulk/dump/part_capture.h"
+#include "bulk/dump/status_board.h"
+#include "client/core/batch_access.h"
+#include "client/table/table_format.h"
+
+namespace slotkv::bulk {
+namespace {
+
+using client::BatchAccess;
+using enum PartStatus::Stage;
+
+constexpr std::chrono::milliseconds kPollInterval(2);
+constexpr std::chrono::milliseconds kInterruptCheckInterval(50);
+constexpr std::chrono::milliseconds kCatalogCheckInterval(500);
+constexpr int kMaxCutCount = 100;
+
+// One part of a dump. Once every part is ready, part 0 takes a cut. If a part cannot cover it, they
+// all continue and part 0 takes another. Otherwise the other parts publish their files, and then
+// part 0 publishes its own, which has the manifest.
+class DumpRun {
+ public:
+  DumpRun(Client& client, const DumpOptions& options)
+      : client_(client),
+        options_(options),
+        plan_(client, options),
+        output_(plan_.GetStem(), ListSlots(options.part, BatchAccess::GetSlotCount(client)),
+                plan_.GetSourceId(), plan_.GetPreviousDump(), options,
+                client.CreateWriteId().nonce),
+        capture_(client, output_, options),
+        board_(client, options, plan_.GetSourceId()) {}
+
+  DumpResult Execute() {
+    try {
+      options_.part.index == 0 ? RunFirstPart() : RunOtherPart();
+    } catch (const std::exception& error) {
+      board_.PublishFailure(error.what());
+      throw;
+    }
+    board_.RemoveFiles();
+    return status_.result;
+  }
+
+ private:
+  void RunFirstPart() {
+    for (int cut_count = 1;; ++cut_count) {
+      status_.stage = kCapturing;
+      SharedCut cut{.cut_id = client_.CreateWriteId().nonce};
+      do {
+        AdvanceCapture();
+        cut.ready_ids = ListReadyIds();
+      } while (!IsCutDue(/*is_ready=*/std::ranges::count(cut.ready_ids, 0) == 0));
+      const CatalogCut catalog_cut = plan_.TakeCatalogCut();
+      if (options_.on_cut) options_.on_cut(catalog_cut.cut);
+      if (plan_.HasSelection()) cut.table_ids = ListTableIds(catalog_cut.tables);
+      std::ranges::transform(catalog_cut.cut.slots, std::back_inserter(cut.positions),
+                             StreamPosition::FromCursor);
+      board_.WriteCut(cut);
+      status_.cut_id = cut.cut_id;
+      status_.stage = kAtCut;
+      if (CoverCut(cut) && WaitUntilCutIsCovered()) return FinishDump(cut, catalog_cut.tables);
+      SLOTKV_PROBE("dump.cut_is_not_covered");
+      if (options_.is_cut_due || cut_count == kMaxCutCount) {
+        ThrowError(
+            "the changes up to the cut are no longer available, or a table got another version "
+            "just before it. To take a later cut, repeat the command with --resume.");
+      }
+    }
+  }
+
+  std::vector<uint64_t> ListReadyIds() const {
+    std::vector<uint64_t> ready_ids = {capture_.GetReadyId()};
+    for (const PartStatus& status : board_.GetWatchedStatuses()) {
+      // A part that has not answered the last cut may be about to report a reset.
+      const bool is_current = status_.cut_id == 0 || status.cut_id == status_.cut_id;
+      ready_ids.push_back(is_current ? status.ready_id : 0);
+    }
+    return ready_ids;
+  }
+
+  bool IsCutDue(bool is_ready) const {
+    return (!options_.is_cut_due || options_.is_cut_due(is_ready)) && is_ready;
+  }
+
+  bool WaitUntilCutIsCovered() {
+    const std::vector<PartStatus>& statuses = board_.GetWatchedStatuses();
+    const auto has_answered = [&](const PartStatus& other) {
+      return other.cut_id == status_.cut_id;
+    };
+    while (!std::ranges::all_of(statuses, has_answered)) WaitForOtherParts();
+    return std::ranges::count(statuses, kCapturing, &PartStatus::stage) == 0;
+  }
+
+  void FinishDump(const SharedCut& cut, std::vector<protocol::TableRecord> tables) {
+    status_.stage = kFinishing;
+    PartSummary summary{ReduceChanges(cut), plan_.MakeManifest(std::move(tables))};
+    Manifest& manifest = *summary.manifest;
+    manifest.last_row_table_id = output_.GetLastRowTableId();
+    DumpResult& result = status_.result;
+    for (const PartStatus& other : board_.GetWatchedStatuses()) {
+      const auto index = static_cast<uint32_t>(manifest.other_parts.size() + 1);
+      while (other.stage == kAtCut) WaitForOtherParts();
+      if (other.stage != kFinishing) {
+        ThrowError("part {} of the dump was restarted after the cut; repeat the command", index);
+      }
+      manifest.other_parts.push_back(
+          {plan_.GetPartPath(index, other.file_id).filename(), other.file_id});
+      manifest.last_row_table_id = std::max(manifest.last_row_table_id, other.last_row_table_id);
+      result.record_count += other.result.record_count;
+      result.byte_count += other.result.byte_count;
+      result.new_base_count += other.result.new_base_count;
+    }
+    const std::vector<std::filesystem::path> replaced_paths = plan_.PrepareReplacement();
+    result.byte_count += output_.Publish(summary, options_.path);
+    for (const std::filesystem::path& path : replaced_paths) remove(path);
+    ReportOutcome(manifest);
+  }
+
+  void ReportOutcome(const Manifest& manifest) const {
+    for (const protocol::TableRecord& table : manifest.tables) {
+      if (table.state != protocol::TableState::kImporting) continue;
+      options_.reporter.on_notice(fmt::format("Omitting table {}: its import is unfinished.",
+                                              client::FormatReference(table)));
+    }
+    if (status_.result.new_base_count == 0) return;
+    options_.reporter.on_notice(fmt::format(
+        "Took a new base of {} slots: their logs no longer reach back to {}{}.",
+        status_.result.new_base_count, options_.previous_path->string(),
+        manifest.table_references.empty() ? "" : ", or it lacks a selected table's version"));
+  }
+
+  void RunOtherPart() {
+    const PartStatus& first = board_.GetWatchedStatuses().front();
+    const auto is_first_part_at = [&](PartStatus::Stage stage) {
+      return first.cut_id == status_.cut_id && first.stage == stage;
+    };
+    std::optional<SharedCut> cut;
+    while (status_.stage != kAtCut || !is_first_part_at(kFinishing)) {
+      status_.stage = kCapturing;
+      AdvanceCapture();
+      if (first.cut_id == status_.cut_id) continue;
+      cut = board_.ReadCut();
+      if (cut && cut->cut_id == first.cut_id && CoverCut(*cut)) status_.stage = kAtCut;
+      status_.cut_id = first.cut_id;
+      status_.ready_id = capture_.GetReadyId();
+      while (status_.stage == kAtCut && is_first_part_at(kAtCut)) WaitForOtherParts();
+    }
+    status_.file_id = output_.GetFileId();
+    status_.last_row_table_id = output_.GetLastRowTableId();
+    status_.result.byte_count = output_.Publish(
+        {ReduceChanges(*cut)}, plan_.GetPartPath(options_.part.index, status_.file_id));
+    status_.stage = kFinishing;
+    status_.ready_id = 0;
+    while (!board_.HasFirstPartEnded()) {
+      if (!is_first_part_at(kFinishing)) {
+        ThrowError("part 0 of the dump was restarted after the cut; repeat the command");
+      }
+      WaitForOtherParts();
+    }
+  }
+
+  void AdvanceCapture() {
+    if (plan_.HasSelection() && GetTime() >= catalog_check_time_) {
+      capture_.SelectTables(plan_.ReadCatalog().tables);
+      catalog_check_time_ = GetTime() + kCatalogCheckInterval;
+    }
+    if (!capture_.Advance()) BatchAccess::SleepUntil(client_, GetTime() + kPollInterval);
+    status_.ready_id = capture_.GetReadyId();
+    SendHeartbeat();
+    board_.ExchangeStatuses();
+  }
+
+  bool CoverCut(const SharedCut& cut) {
+    SendHeartbeat();
+    catalog_check_time_ = Instant::min();
+    if (output_.GetTableIds() != cut.table_ids) return false;
+    // Otherwise a base may have a write that follows the cut.
+    const bool has_earlier_bases =
+        capture_.GetReadyId() == cut.ready_ids[options_.part.index] ||
+        (SLOTKV_PLANTED_BUG("cut_precedes_base") && capture_.GetReadyId() != 0);
+    return has_earlier_bases && capture_.CoverCut(cut.positions, [this] { SendHeartbeat(); });
+  }
+
+  std::vector<SlotSummary> ReduceChanges(const SharedCut& cut) {
+    SendHeartbeat();
+    auto summaries = output_.ReduceChanges(cut.positions, [this] { SendHeartbeat(); });
+    for (const auto& [position, chain] : summaries) {
+      if (!chain) continue;
+      status_.result.record_count += chain->change_count + chain->base_count.value_or(0);
+      if (chain->base_count && options_.previous_path) ++status_.result.new_base_count;
+    }
+    return summaries;
+  }
+
+  void WaitForOtherParts() {
+    SendHeartbeat();
+    BatchAccess::SleepUntil(client_, GetTime() + kPollInterval);
+    board_.ExchangeStatuses();
+  }
+
+  void SendHeartbeat() {
+    board_.PublishStatus();
+    if (GetTime() < interrupt_check_time_) return;
+    if (client_.IsInterrupted()) ThrowError("the dump was interrupted");
+    interrupt_check_time_ = GetTime() + kInterruptCheckInterval;
+  }
+
+  Instant GetTime() const { return BatchAccess::GetTime(client_); }
+
+  Client& client_;
+  const DumpOptions& options_;
+  const DumpPlan plan_;
+  PartOutput output_;
+  PartCapture capture_;
+  StatusBoard board_;
+  PartStatus& status_ = board_.GetOwnStatus();
+  Instant catalog_check_time_ = Instant::min();
+  Instant interrupt_check_time_ = Instant::min();
+};
+
+}  // namespace
+
+DumpResult ExecuteDump(Client& client, const DumpOptions& options) {
+  return DumpRun(client, options).Execute();
+}
+
+}  // namespace slotkv::bulk

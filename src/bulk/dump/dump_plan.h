@@ -1,0 +1,43 @@
+#pragma once
+
+#include "bulk/dump/dump.h"
+#include "bulk/format/manifest.h"
+
+namespace slotkv::bulk {
+
+struct CatalogCut {
+  StreamCursor cut;
+  std::vector<protocol::TableRecord> tables;  // The selected ones at the time of `cut`.
+};
+
+// What the options of a dump refer to: the previous dump, the tables and the output paths. Every
+// method throws an error that names the cause.
+class DumpPlan {
+ public:
+  // Refuses invalid options before any file is created.
+  DumpPlan(Client& client, const DumpOptions& options);
+
+  const StoredDump* GetPreviousDump() const { return previous_ ? &*previous_ : nullptr; }
+  // Returns a checksum of what all parts and all runs of one dump must have in common.
+  uint64_t GetSourceId() const;
+  Manifest MakeManifest(std::vector<protocol::TableRecord> tables) const;  // Without the parts.
+
+  bool HasSelection() const { return !table_references_.empty(); }
+  // Returns the selected tables, or all without a selection, in order of ID.
+  protocol::CatalogReply ReadCatalog() const;
+  CatalogCut TakeCatalogCut() const;
+
+  std::filesystem::path GetStem() const;  // Of this part's temporary files.
+  // Each name has `file_id`, so that no part replaces one of an earlier dump.
+  std::filesystem::path GetPartPath(uint32_t part_index, uint64_t file_id) const;
+  // Checks that the dump may take its path, and returns the other parts of the dump that has it.
+  std::vector<std::filesystem::path> PrepareReplacement() const;
+
+ private:
+  Client& client_;
+  const DumpOptions& options_;
+  std::optional<StoredDump> previous_;
+  std::vector<std::string> table_references_;  // Sorted.
+};
+
+}  // namespace slotkv::bulk

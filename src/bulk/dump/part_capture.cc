@@ -1,0 +1,170 @@
+#include "bulk/dump/part_capture.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "base/instrumentation.h"
+#include "base/throw_error.h"
+#include "client/core/batch_access.h"
+#include "client/table/table_format.h"
+
+namespace slotkv::bulk {
+namespace {
+
+constexpr Duration kMinSweepPause = std::chrono::milliseconds(10);
+constexpr Duration kMaxSweepPause = std::chrono::milliseconds(500);
+constexpr int kMaxResetCount = 30;  // Of one slot.
+constexpr std::chrono::seconds kCheckpointInterval(1);
+constexpr size_t kMaxSweptSlotCount = 512;  // Per request.
+
+}  // namespace
+
+PartCapture::PartCapture(Client& client, PartOutput& output, const DumpOptions& options)
+    : client_(client),
+      output_(output),
+      options_(options),
+      scanner_(client, output),
+      sweep_pause_(kMaxSweepPause),
+      record_count_(output.CountRecords()),
+      checkpoint_time_(GetTime() + kCheckpointInterval) {
+  for (SlotCapture& capture : output.GetSlots()) captures_[capture.GetSlot()] = &capture;
+  QueueScans();
+}
+
+void PartCapture::SelectTables(std::span<const protocol::TableRecord> tables) {
+  size_t max_key_size = 0;
+  for (const protocol::TableRecord& table : tables) {
+    max_key_size = std::max(max_key_size, client::MakeTableInfo(table).GetKeyBytes());
+  }
+  scanner_.SetMaxKeySize(max_key_size);
+  if (output_.SelectTables(ListTableIds(tables))) QueueScans();
+}
+
+bool PartCapture::Advance() {
+  // A ready part saves none, because a caller may be waiting for the cut.
+  if (ready_id_ == 0 && GetTime() >= checkpoint_time_) {
+    output_.SaveCheckpoint();
+    checkpoint_time_ = GetTime() + kCheckpointInterval;
+  }
+  if (GetTime() >= sweep_time_) {
+    next_swept_slot_ = 0;
+    sweep_time_ = Instant::max();
+  }
+  const bool is_sweeping = sweep_time_ == Instant::max();
+  // Later sweeps must keep up with the writers.
+  const bool is_limited = !is_sweeping || has_backlog_;
+  if (is_limited && GetTime() < limiter_.GetNextTime()) return false;
+  uint64_t record_count = 0;
+  if (next_swept_slot_ < kSlotCount) {
+    FindChangedSlots();
+  } else if (!stream_reads_.empty()) {
+    record_count = ReadStreams();
+  } else if (is_sweeping) {
+    has_backlog_ = needs_sweep_ = false;
+    sweep_time_ = GetTime() + sweep_pause_;
+  } else if (scanner_.GetSlotCount() > 0) {
+    record_count = scanner_.StoreBatch();
+  } else {
+    return false;
+  }
+  if (is_limited) limiter_.ChargeKeys(record_count, options_.max_rate, GetTime());
+  record_count_ += record_count;
+  if (ready_id_ != 0) return true;
+  const size_t slot_count = output_.GetSlots().size();
+  const size_t backlog_count =
+      has_backlog_ ? kSlotCount - next_swept_slot_ + stream_reads_.size() : 0;
+  const size_t unfinished_count = std::min(scanner_.GetSlotCount() + backlog_count, slot_count);
+  options_.reporter.on_progress(
+      {"Wrote", "records", record_count_, 1 - ComputeFraction(unfinished_count, slot_count)});
+  if (!needs_sweep_ && scanner_.GetSlotCount() == 0) ready_id_ = client_.CreateWriteId().nonce;
+  return true;
+}
+
+bool PartCapture::CoverCut(std::span<const StreamPosition> cut,
+                           absl::FunctionRef<void()> on_request) {
+  next_swept_slot_ = kSlotCount;
+  stream_reads_.clear();
+  sweep_time_ = Instant::min();
+  for (SlotCapture& capture : output_.GetSlots()) {
+    const uint64_t cut_sequence = cut[capture.GetSlot()].sequence;
+    if (capture.position->sequence < cut_sequence)
+      stream_reads_.push_back({capture.position->ToCursor(capture.GetSlot()), cut_sequence});
+  }
+  if (SLOTKV_PLANTED_BUG("dump_ends_before_cut")) return true;
+  while (ready_id_ != 0 && !stream_reads_.empty()) {
+    ReadStreams();
+    on_request();
+  }
+  // One epoch has one log. Across epochs, a forced recovery may have reused sequences.
+  const auto has_reached_cut = [&](const SlotCapture& capture) {
+    const StreamPosition& cut_position = cut[capture.GetSlot()];
+    return capture.position->epoch == cut_position.epoch &&
+           capture.position->sequence >= cut_position.sequence;
+  };
+  if (ready_id_ != 0 && std::ranges::all_of(output_.GetSlots(), has_reached_cut)) return true;
+  ready_id_ = 0;
+  needs_sweep_ = true;
+  return false;
+}
+
+Instant PartCapture::GetTime() const { return client::BatchAccess::GetTime(client_); }
+
+void PartCapture::QueueScans() {
+  ready_id_ = 0;
+  std::erase_if(stream_reads_,
+                [this](const ChangeItem& item) { return !captures_[item.cursor.slot]->position; });
+  scanner_.RemoveAllSlots();
+  for (SlotCapture& capture : output_.GetSlots()) {
+    if (output_.NeedsScan(capture)) scanner_.AddSlot(capture);
+  }
+}
+
+void PartCapture::FindChangedSlots() {
+  std::vector<SlotCapture*> captures;
+  while (next_swept_slot_ < kSlotCount && captures.size() < kMaxSweptSlotCount) {
+    SlotCapture* const capture = captures_[next_swept_slot_++];
+    if (capture != nullptr && capture->position) captures.push_back(capture);
+  }
+  for (const ChangeCursor& end : ReadStreamEnds(client_, captures)) {
+    const ChangeCursor cursor = captures_[end.slot]->position->ToCursor(end.slot);
+    // An `end` that does not follow `cursor` suggests a forced recovery, which the read reports.
+    if (cursor != end)
+      stream_reads_.push_back({cursor, std::max(end.sequence, cursor.sequence + 1)});
+  }
+}
+
+uint64_t PartCapture::ReadStreams() {
+  const std::vector<protocol::TableId>& table_ids = output_.GetTableIds();
+  ReadChanges(client_, {table_ids.size() == 1 ? protocol::EncodeRowKeyPrefix(table_ids[0]) : ""},
+              stream_reads_);
+  // A late slot gets the whole timeout once the others have finished.
+  const bool has_progressed =
+      std::ranges::count(stream_reads_, Status::kOk, &ChangeItem::status) > 0;
+  uint64_t record_count = 0;
+  bool has_reset = false;
+  for (const ChangeItem& item : stream_reads_) {
+    SlotCapture& capture = *captures_[item.cursor.slot];
+    if (item.status == Status::kCursorExpired) {
+      SLOTKV_PROBE("dump.slot_needs_new_base");
+      if (++reset_counts_[item.cursor.slot] == kMaxResetCount) {
+        ThrowError(
+            "the nodes have discarded unread changes of slot {} {} times; divide the dump into "
+            "more parts, or free disk space on the nodes",
+            item.cursor.slot, kMaxResetCount);
+      }
+      PartOutput::ResetSlot(capture);
+      has_reset = true;
+    } else if (item.status == Status::kOk) {
+      record_count += output_.AppendChanges(capture, item);
+    } else if (item.status != Status::kTimeout || !has_progressed) {
+      ThrowReadFailure(fmt::format("read the changes of slot {}", item.cursor.slot), item.status);
+    }
+  }
+  std::erase_if(stream_reads_, [](const ChangeItem& item) { return item.is_at_end; });
+  if (has_reset && !has_backlog_) sweep_pause_ = std::max(sweep_pause_ / 2, kMinSweepPause);
+  if (has_reset) QueueScans();
+  return record_count;
+}
+
+}  // namespace slotkv::bulk

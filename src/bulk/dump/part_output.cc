@@ -1,0 +1,193 @@
+#include "bulk/dump/part_output.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "base/instrumentation.h"
+#include "bulk/format/record_file.h"
+#include "bulk/format/reserved_keys.h"
+#include "bulk/format/slot_merger.h"
+#include "client/table/table_format.h"
+
+namespace slotkv::bulk {
+namespace {
+
+void RestartBase(SlotCapture& capture) {
+  capture.scanned_prefix_count = 0;
+  capture.scan_cursor = {capture.GetSlot()};
+  capture.base.base_count = 0;
+}
+
+}  // namespace
+
+PartOutput::PartOutput(const std::filesystem::path& stem, std::span<const SlotId> slots,
+                       uint64_t source_id, const StoredDump* previous, const DumpOptions& options,
+                       uint64_t new_file_id)
+    : checkpoint_path_(AppendSuffix(stem, ".checkpoint")),
+      is_increment_(previous != nullptr),
+      part_file_(AppendSuffix(stem, ".partial")),
+      spool_file_(AppendSuffix(stem, ".spool")) {
+  if (exists(checkpoint_path_)) {
+    const std::optional<std::string> problem =
+        options.should_resume ? LoadCheckpoint(slots, source_id)
+                              : "is of an interrupted run, and --resume was not passed";
+    if (!problem) {
+      options.reporter.on_notice(fmt::format("Resuming after {} records.", CountRecords()));
+      return;
+    }
+    options.reporter.on_notice(
+        fmt::format("Starting from the beginning: {} {}.", checkpoint_path_.string(), *problem));
+    remove(checkpoint_path_);
+  }
+  BeginPartFile(part_file_, new_file_id);
+  spool_file_.Restart(new_file_id);
+  state_.source_id = source_id;
+  for (const SlotId slot : slots) {
+    SlotCapture& capture = state_.slots.emplace_back(SlotCapture{.scan_cursor = {slot}});
+    if (previous != nullptr) {
+      capture.position = previous->GetSummary(slot).cut_position;
+    } else {
+      RestartBase(capture);
+    }
+  }
+  if (previous == nullptr || previous->GetManifest().table_references.empty()) return;
+  state_.table_ids = ListTableIds(previous->GetManifest().tables);
+}
+
+uint64_t PartOutput::CountRecords() const {
+  uint64_t record_count = 0;
+  for (const SlotCapture& capture : state_.slots) {
+    record_count += capture.base.base_count.value_or(0) + capture.spool.change_count;
+  }
+  return record_count;
+}
+
+bool PartOutput::SelectTables(std::vector<protocol::TableId> table_ids) {
+  if (table_ids == state_.table_ids) return false;
+  // `scanned_prefix_count` indexes the old list.
+  const auto has_base = [](const SlotCapture& slot) { return slot.base.base_count.has_value(); };
+  const bool has_rows =
+      (state_.table_ids.empty() || std::ranges::includes(state_.table_ids, table_ids)) &&
+      std::ranges::none_of(state_.slots, has_base);
+  state_.table_ids = std::move(table_ids);
+  if (has_rows || SLOTKV_PLANTED_BUG("new_version_keeps_base")) return false;
+  std::ranges::for_each(state_.slots, ResetSlot);
+  return true;
+}
+
+bool PartOutput::NeedsScan(const SlotCapture& capture) const {
+  return capture.base.base_count &&
+         capture.scanned_prefix_count < std::max<size_t>(state_.table_ids.size(), 1);
+}
+
+uint64_t PartOutput::AppendPage(SlotCapture& capture, const ScanItem& page) {
+  if (page.has_restarted) {
+    SLOTKV_PROBE("dump.scan_restarts");
+    const bool is_first_prefix = capture.scanned_prefix_count == 0;
+    RestartBase(capture);
+    if (!is_first_prefix) return 0;
+  }
+  uint64_t record_count = 0;
+  for (const ScanEntry& entry : page.entries) {
+    if (!AdmitKey(entry.key)) continue;
+    part_chunks_.AppendRecord({0, entry.key, entry.value, entry.expiry_time}, capture.base);
+    ++record_count;
+  }
+  part_chunks_.FinishChunk(capture.base);
+  *capture.base.base_count += record_count;
+  capture.scan_cursor = page.is_last_page ? ScanCursor{capture.GetSlot()} : page.cursor;
+  if (page.is_last_page) ++capture.scanned_prefix_count;
+  return record_count;
+}
+
+uint64_t PartOutput::AppendChanges(SlotCapture& capture, const ChangeItem& item) {
+  const uint64_t previous_count = capture.spool.change_count;
+  for (const Change& change : item.changes) {
+    if (!AdmitKey(change.key)) continue;
+    spool_chunks_.AppendRecord(change, capture.spool);
+    ++capture.spool.change_count;
+  }
+  spool_chunks_.FinishChunk(capture.spool);
+  capture.position = StreamPosition::FromCursor(item.cursor);
+  return capture.spool.change_count - previous_count;
+}
+
+void PartOutput::ResetSlot(SlotCapture& capture) {
+  capture.position.reset();
+  if (!SLOTKV_PLANTED_BUG("new_base_keeps_old_changes")) capture.spool = {};
+  RestartBase(capture);
+}
+
+// After a power loss, the checkpoint may be an earlier one or damaged, and both are safe.
+void PartOutput::SaveCheckpoint() {
+  for (auto [file, synced_state] :
+       {std::pair(&part_file_, &state_.part_file), std::pair(&spool_file_, &state_.spool_file)}) {
+    if (std::exchange(*synced_state, file->GetState()).size != file->GetState().size) file->Sync();
+  }
+  const std::filesystem::path temporary_path = AppendSuffix(checkpoint_path_, ".tmp");
+  WriteRecordFile(temporary_path, state_);
+  rename(temporary_path, checkpoint_path_);
+}
+
+std::vector<SlotSummary> PartOutput::ReduceChanges(std::span<const StreamPosition> cut,
+                                                   absl::FunctionRef<void()> on_chunk) {
+  spool_file_.Flush();
+  const auto spool = std::make_shared<BlockReader>(spool_file_.GetFile().GetPath());
+  std::vector<SlotSummary> summaries;
+  for (const SlotCapture& capture : state_.slots) {
+    SlotSummary& summary = summaries.emplace_back(SlotSummary{cut[capture.GetSlot()]});
+    ChunkChain chain = capture.base;
+    const auto append_change = [&](const Record& record) {
+      part_chunks_.AppendRecord(record, chain);
+      ++chain.change_count;
+    };
+    SlotMerger merger({{spool, capture.spool, BlockType::kSpooledChunk}},
+                      {.max_sequence = SLOTKV_PLANTED_BUG("dump_changes_after_cut")
+                                           ? UINT64_MAX
+                                           : summary.cut_position.sequence});
+    while (merger.ReadChunk(append_change)) on_chunk();
+    part_chunks_.FinishChunk(chain);
+    if (chain.last_offset != 0 || (is_increment_ && chain.base_count)) summary.chain = chain;
+  }
+  return summaries;
+}
+
+uint64_t PartOutput::Publish(const PartSummary& summary, const std::filesystem::path& path) {
+  FinishPartFile(part_file_, summary);
+  // The lock of the partial file keeps another run from creating these anew.
+  remove(checkpoint_path_);
+  remove(spool_file_.GetFile().GetPath());
+  part_file_.GetFile().Rename(path);
+  return part_file_.GetState().size;
+}
+
+std::optional<std::string> PartOutput::LoadCheckpoint(std::span<const SlotId> slots,
+                                                      uint64_t source_id) {
+  std::optional<State> state = ReadRecordFile<State>(checkpoint_path_);
+  if (!state) return "is damaged or has another format version";
+  if (state->source_id != source_id ||
+      !std::ranges::equal(state->slots, slots, {}, &SlotCapture::GetSlot)) {
+    return "is of another cluster, or of a dump with other flags";
+  }
+  if (!part_file_.CanResume(state->part_file) || !spool_file_.CanResume(state->spool_file)) {
+    return "does not describe the partial files";
+  }
+  state_ = *std::move(state);
+  part_file_.Resume(state_.part_file);
+  spool_file_.Resume(state_.spool_file);
+  return std::nullopt;
+}
+
+bool PartOutput::AdmitKey(std::string_view key) {
+  const protocol::TableId table_id = protocol::DecodeRowKeyPrefix(key);
+  if (!state_.table_ids.empty()) return std::ranges::binary_search(state_.table_ids, table_id);
+  if (table_id == 0) return !IsReservedKey(key);
+  if (table_id > state_.last_row_table_id && table_id <= protocol::kMaxTableId &&
+      client::DecodeTableId(key)) {
+    state_.last_row_table_id = table_id;
+  }
+  return true;
+}
+
+}  // namespace slotkv::bulk

@@ -1,0 +1,201 @@
+#include "bulk/restore/restore_target.h"
+
+#include <algorithm>
+
+#include "base/checksum.h"
+#include "base/throw_error.h"
+#include "bulk/format/reserved_keys.h"
+#include "client/core/batch_access.h"
+#include "client/table/table_catalog.h"
+
+namespace slotkv::bulk {
+namespace {
+
+using protocol::TableRecord;
+using State = WriteCheckpoint::State;
+
+constexpr size_t kMaxCheckedKeyCount = 256;  // Per batch.
+constexpr size_t kScannedSlotCount = 128;    // Per batch.
+
+// Passes the keys of the slots of `part` to `is_match`, and returns the first that it accepts.
+std::optional<std::string> SearchKeys(Client& client, const Part& part, const ScanOptions& options,
+                                      absl::FunctionRef<bool(std::string_view)> is_match) {
+  const std::vector<SlotId> slots = ListSlots(part, client::BatchAccess::GetSlotCount(client));
+  for (size_t index = 0; index < slots.size();) {
+    ScanState state{.started_slot_count = kSlotCount};
+    while (index < slots.size() && state.cursors.size() < kScannedSlotCount) {
+      state.cursors.push_back({slots[index++]});
+    }
+    for (Scanner scanner(client, options, std::move(state)); !scanner.IsDone();) {
+      if (const Status status = scanner.ReadPages(); status != Status::kOk) {
+        ThrowError("a scan failed: {} Repeat the command to resume.", DescribeStatus(status));
+      }
+      for (const ScanItem& page : scanner.GetPages()) {
+        const auto entry = std::ranges::find_if(page.entries, is_match, &ScanEntry::key);
+        if (entry != page.entries.end()) return std::string(entry->key);
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+bool RestoreTarget::CheckStart(const protocol::CatalogReply& catalog,
+                               const WriteCheckpoint& checkpoint) const {
+  const std::optional<State>& state = checkpoint.GetState();
+  // Only this restore writes to its versions, and it does not continue one that was published.
+  if (input_.HasSelection()) {
+    return state && state->contents_id == input_.ComputeContentsId(catalog.tables);
+  }
+  if (state && GetLastRestoredInputId(catalog) == input_.GetInputId() &&
+      !IsAbandoned(catalog, checkpoint)) {
+    if (input_.HasOtherKeys() && !options_.should_restart && !options_.should_resume &&
+        checkpoint.IsStale()) {
+      ThrowAmbiguousRepetition(kStaleCheckpointCause);
+    }
+    return true;
+  }
+  const protocol::JobRecord* const job = FindRestoreJob(catalog);
+  // The part's slots can still be empty. Superseding that run could then make both fail.
+  const bool is_other_restore_starting =
+      job != nullptr && job->input_id != input_.GetInputId() &&
+      (job->part.count > 1 || options_.part.count > 1 ||
+       WriteCheckpoint(client_, 0, job->input_id).GetState().value_or(State{}).written_position ==
+           0);
+  CheckIsEmpty();
+  if (options_.should_restart) return false;
+  if (is_other_restore_starting && !options_.should_merge) {
+    ThrowError(
+        "a restore of another dump has begun to write to this cluster; if it has ended, pass "
+        "--restart");
+  }
+  if (input_.HasOtherKeys() && state && state->GetReservedPosition() > 0 && FindKey()) {
+    ThrowError(
+        "an interrupted restore of this dump cannot resume, because its tables were dropped or "
+        "another dump was restored; pass --restart to write every key again, also over newer "
+        "writes");
+  }
+  return false;
+}
+
+void RestoreTarget::CheckIsEmpty() const {
+  if (input_.HasSelection()) return;
+  for (const TableRecord& table : client::ReadCatalog(client_).tables) {
+    if (table.restore_id == input_.GetInputId()) continue;
+    ThrowError(
+        "the cluster has the table {}, and this restore cannot continue it; drop it first, or pass "
+        "--table NAME to restore a table as a new version",
+        client::FormatReference(table));
+  }
+  if (options_.should_merge) return;
+  if (const std::optional<std::string> key = FindKey()) {
+    ThrowError("the cluster is not empty: it has the key {:?}; pass --merge to write over its keys",
+               *key);
+  }
+}
+
+std::set<uint64_t> RestoreTarget::ListTableIdsWithRows() const {
+  // A scan with a table's prefix reads no flash, but examines the whole index like any other.
+  constexpr size_t kMaxScanCount = 8;
+  std::vector<std::string> prefixes;
+  for (const protocol::AddTables::Table& table : input_.GetTables()) {
+    prefixes.push_back(protocol::EncodeRowKeyPrefix(table.preferred_id));
+  }
+  if (prefixes.size() > kMaxScanCount) prefixes = {""};
+  std::set<uint64_t> table_ids;
+  const auto record_table_id = [&](std::string_view key) {
+    if (const auto table_id = client::DecodeTableId(key)) table_ids.insert(*table_id);
+    return false;
+  };
+  for (const std::string& prefix : prefixes) {
+    SearchKeys(
+        client_, Part{},
+        {.key_prefix = prefix, .max_key_size = protocol::kMaxRowKeyBytes, .includes_values = false},
+        record_table_id);
+  }
+  return table_ids;
+}
+
+const protocol::JobRecord* RestoreTarget::FindRestoreJob(
+    const protocol::CatalogReply& catalog) const {
+  const auto job = std::ranges::find_if(catalog.jobs, [this](const protocol::JobRecord& record) {
+    return record.table_id == 0 && record.name == input_.GetJobName();
+  });
+  return job == catalog.jobs.end() ? nullptr : &*job;
+}
+
+uint64_t RestoreTarget::GetLastRestoredInputId(const protocol::CatalogReply& catalog) const {
+  if (const protocol::JobRecord* const job = FindRestoreJob(catalog)) return job->input_id;
+  const uint64_t name_hash = ComputeChecksum(input_.GetJobName());
+  uint64_t input_id = 0;
+  for (const protocol::EndedJob& job : catalog.ended_jobs) {
+    if (job.table_id == 0 && job.name_hash == name_hash) input_id = job.input_id;
+  }
+  return input_id;
+}
+
+bool RestoreTarget::IsAbandoned(const protocol::CatalogReply& catalog,
+                                const WriteCheckpoint& checkpoint) const {
+  const uint64_t contents_id = checkpoint.GetState()->contents_id;
+  if (contents_id == 0) return false;
+  if (input_.GetTables().empty()) {
+    if (!FindKey()) return true;
+  } else if (input_.ComputeContentsId(catalog.tables) == contents_id) {
+    return false;
+  } else if (std::ranges::count(catalog.tables, input_.GetInputId(), &TableRecord::restore_id) ==
+             0) {
+    return true;
+  }
+  if (!options_.should_restart) CheckPassedKeyExists(checkpoint);
+  return false;
+}
+
+void RestoreTarget::CheckPassedKeyExists(const WriteCheckpoint& checkpoint) const {
+  const ExpiryTime save_time = checkpoint.ReadSaveTime();
+  const uint64_t end_index =
+      std::min(checkpoint.GetState()->GetReservedPosition(), input_.GetFirstRowPosition());
+  bool has_live_key = false;
+  uint64_t index = input_.GetSource().SeekRecord(0);
+  for (RecordBlock block; index < end_index && input_.GetSource().ReadRecords(block);) {
+    for (std::span<const ScanEntry> rest = block.entries; !rest.empty() && index < end_index;) {
+      std::vector<GetItem> items;
+      for (; !rest.empty() && index < end_index && items.size() < kMaxCheckedKeyCount; ++index) {
+        const ScanEntry& entry = rest.front();
+        rest = rest.subspan(1);
+        if (input_.ClassifyKey(entry.key) != RestoreInput::kOtherKey) continue;
+        items.push_back({.key = entry.key});
+        has_live_key |= entry.expiry_time == ExpiryTime{} || entry.expiry_time > save_time;
+      }
+      client_.GetBatch(items);
+      for (const GetItem& item : items) {
+        if (item.status == Status::kOk || item.status == Status::kBufferTooSmall) return;
+        if (item.status != Status::kNotFound) {
+          ThrowError("a read failed: {} Repeat the command to resume.",
+                     DescribeStatus(item.status));
+        }
+      }
+    }
+  }
+  if (!has_live_key) return;
+  ThrowError(
+      "the cluster has none of the keys that the interrupted restore has sent; pass --restart to "
+      "write them again");
+}
+
+std::optional<std::string> RestoreTarget::FindKey() const {
+  // A table with a new ID has its rows in other slots than in the dump.
+  std::set<uint64_t> restored_ids;
+  return SearchKeys(client_, options_.part, {.includes_values = false}, [&](std::string_view key) {
+    const std::optional<uint64_t> table_id = client::DecodeTableId(key);
+    if (!table_id) return !IsReservedKey(key);
+    if (restored_ids.contains(*table_id)) return false;
+    for (const TableRecord& table :
+         client::ReadCatalogPage(client_, {.first_table_id = *table_id}).tables) {
+      if (table.restore_id == input_.GetInputId()) restored_ids.insert(table.id);
+    }
+    return !restored_ids.contains(*table_id);
+  });
+}
+
+}  // namespace slotkv::bulk
