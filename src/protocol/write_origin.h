@@ -20,8 +20,7 @@ enum class OriginKind : uint8_t {
 
 // WriteOrigin::flags.
 inline constexpr uint8_t kHungUpFlag = 1;         // The client had already closed its side.
-inline constexpr uint8_t kPipelinedFlag = 2;      // The connection had other commands in flight.
-inline constexpr uint8_t kVariableReplyFlag = 4;  // The type of the reply depends on the key.
+inline constexpr uint8_t kVariableReplyFlag = 2;  // The type of the reply depends on the key.
 
 struct WriteOrigin {
   static constexpr int kSlotShift = 50;

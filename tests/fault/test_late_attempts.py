@@ -16,8 +16,8 @@ from test_resp_resend import (LEADER, OBSERVER, RECEIVER, REFUSAL, delete_key_on
 OK = b"+OK\r\n"
 
 
-def start_cluster(experiment):
-    experiment.start_cluster(3, cores=2, memory="128MiB", disk="512MiB")
+def start_cluster(experiment, *server_options):
+    experiment.start_cluster(3, server_options, cores=2, memory="128MiB", disk="512MiB")
     return experiment.cluster, experiment.cluster.list_keys_of_leader(LEADER, 1)[0]
 
 
@@ -152,6 +152,25 @@ def test_single_attempt_is_dropped_although_its_fin_is_lost(
     wait_until(lambda: client.exists(key) or client.info()["connected_clients"] == 1)
     time.sleep(0.5)
     assert not client.exists(key)
+
+
+def test_attempt_is_dropped_by_a_new_leader_after_its_resend_has_failed(partitionable_experiment):
+    experiment = partitionable_experiment
+    cluster, key = start_cluster(experiment, "read-mode=lease")
+    command = (b"SET", key, b"mine", b"NX")
+    with cluster.open_socket(RECEIVER) as connection:
+        send_commands(connection, (b"SET", key, b"theirs"))
+        assert connection.recv(len(OK)) == OK
+        with experiment.cut_links([(CLIENTS, experiment.get_endpoints()[0][RECEIVER])]):
+            send_commands(connection, command)
+            time.sleep(0.5)  # The client's timeout.
+            connection.close()
+            replies = run_commands(cluster, OBSERVER, command)
+            replies += run_commands(cluster, OBSERVER, (b"DEL", key))
+            cluster.kill_processes(LEADER)
+            replies += run_commands(cluster, OBSERVER, (b"DEL", b"{%s}other" % key))
+            assert replies == [b"$-1\r\n", b":1\r\n", b":0\r\n"]
+    assert not wait_until_disconnected(cluster, RECEIVER).exists(key)
 
 
 def test_late_pipeline_of_an_established_connection_is_dropped(experiment):

@@ -40,8 +40,7 @@ DeliveryTracker::DeliveryTracker(Core& core) : core_(core) {
 }
 
 protocol::WriteOrigin DeliveryTracker::StartWrite(Connection& connection, SlotId slot,
-                                                  std::span<const std::string_view> arguments,
-                                                  bool is_pipelined) {
+                                                  std::span<const std::string_view> arguments) {
   const uint64_t id = GetConnectionId(connection);
   const io::Stream& stream = connection.GetStream();
   const auto [entry, is_new] = writers_.try_emplace(id);
@@ -75,8 +74,7 @@ protocol::WriteOrigin DeliveryTracker::StartWrite(Connection& connection, SlotId
           .sequence = writer.last_sequence,
           .node = core_.GetNode().options.node,
           .core = core_.GetLoop().GetIndex(),
-          .flags = static_cast<uint8_t>((has_hung_up ? protocol::kHungUpFlag : 0) |
-                                        (is_pipelined ? protocol::kPipelinedFlag : 0)),
+          .flags = static_cast<uint8_t>(has_hung_up ? protocol::kHungUpFlag : 0),
           .silence = MeasureSilence(writer)};
 }
 

@@ -25,7 +25,7 @@ class DeliveryTracker final : public replication::DeliveryReporter {
 
   // Call it once for each write command, in the order of the replies.
   protocol::WriteOrigin StartWrite(Connection& connection, SlotId slot,
-                                   std::span<const std::string_view> arguments, bool is_pipelined);
+                                   std::span<const std::string_view> arguments);
 
   // Returns whether `connection`, which has sent all replies and is about to close, should wait for
   // their acknowledgement, or for the reset of a client that has not read them.

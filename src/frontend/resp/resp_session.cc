@@ -125,7 +125,6 @@ size_t RespSession::ProcessInput(std::string_view input) {
       }
       if (!connection_.GetFlowControl().AdmitStep(0)) break;
       command_input_ = input.substr(offset, command.size);
-      is_command_alone_ = command.size == input.size();
       if (!command.arguments.empty()) ExecuteCommand(command.arguments);
       if (connection_.GetStall() != Stall::kNone) break;
       connection_.AddWork(Connection::kItemWork);
@@ -375,8 +374,7 @@ PendingWrite* RespSession::StartWrite(WriteRequest request) {
   PendingWrite* const write = path.StartWrite(connection_, request);
   if (write == nullptr) return nullptr;
   write->SetOrigin(
-      core_.GetDeliveryTracker().StartWrite(connection_, slot, core_.GetCommand().arguments,
-                                            !is_command_alone_ || !operations_.IsEmpty()));
+      core_.GetDeliveryTracker().StartWrite(connection_, slot, core_.GetCommand().arguments));
   QueueOperation(*write);
   largest_write_bytes_ = largest_write_bytes;
   if (request.is_forwarded) router_->AddCommand(*write);

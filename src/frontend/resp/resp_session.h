@@ -121,8 +121,7 @@ class RespSession final : public Session {
   std::string_view command_input_;  // Of the current command.
   const bool forwards_commands_;
   uint32_t next_tag_ = 0;
-  char sent_reply_type_ = 0;       // Of the first operation, after SendReplyType().
-  bool is_command_alone_ = false;  // No other input has arrived with the current command.
+  char sent_reply_type_ = 0;  // Of the first operation, after SendReplyType().
   size_t largest_write_bytes_ = 0;
   // Commands that arrived together share one hold timeout.
   std::optional<Instant> timed_out_arrival_time_;

@@ -103,8 +103,9 @@ WriteDecision ResendGuard::CheckWrite(Replica& replica, const WriteOperation& op
   }
   if (decision.has_effect) return decision;
   store_.GetRecentWrites().AddWrite(origin, now);
-  // The resend of a pipeline could apply this write after a later one that is refused.
-  if ((origin.flags & protocol::kPipelinedFlag) != 0) decision.action = Action::kAppend;
+  // Every later leader must know this write. A late first attempt could otherwise take effect, and
+  // the resend of a pipeline could apply this write after a later one that is refused.
+  decision.action = Action::kAppend;
   return decision;
 }
 
