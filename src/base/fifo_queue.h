@@ -8,6 +8,8 @@
 #include <utility>
 #include <vector>
 
+#include "base/prefetch.h"
+
 namespace slotkv {
 
 // A growing ring. Unlike std::deque, it allocates only to exceed its largest size.
@@ -47,7 +49,9 @@ class FifoQueue {
   T& AddElement() {
     if (size_ == ring_.size()) [[unlikely]]
       GrowRing();
-    return (*this)[size_++];
+    const size_t index = (first_index_ + size_++) & (ring_.size() - 1);
+    PrefetchNextElements(std::span(ring_), index);
+    return ring_[index];
   }
   [[gnu::noinline]] void GrowRing() {
     std::ranges::rotate(ring_, ring_.begin() + static_cast<ptrdiff_t>(first_index_));

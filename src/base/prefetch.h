@@ -51,4 +51,12 @@ inline void PrefetchForAppend(std::span<const char> free_space, size_t size) {
   PrefetchBuffer<Access::kWrite>(free_space.data() + kDistanceBytes, size);
 }
 
+// For a writer that fills `elements` in order, between other work, and has reached `index`. The
+// hardware does not follow so slow a stream, and a store that misses delays all later stores.
+template <typename T>
+void PrefetchNextElements(std::span<T> elements, size_t index) {
+  constexpr size_t kDistance = 4 * kCacheLineBytes / sizeof(T) + 1;
+  PrefetchLine<Access::kWrite>(elements.data() + std::min(index + kDistance, elements.size()));
+}
+
 }  // namespace slotkv

@@ -7,6 +7,7 @@
 
 #include "base/arena.h"
 #include "base/check.h"
+#include "base/prefetch.h"
 #include "protocol/slot_hash.h"
 #include "replication/replica.h"
 
@@ -47,6 +48,7 @@ class ReplicaTable {
   }
 
   Replica* FindReplica(SlotId slot) const { return is_present_[slot] ? replicas_ + slot : nullptr; }
+  void PrefetchReplica(SlotId slot) const { PrefetchLine<Access::kWrite>(replicas_ + slot); }
   // Returns the result of FindReplica() for every slot.
   auto ListBySlot() const {
     return std::views::iota(size_t{0}, size_t{kSlotCount}) |

@@ -168,10 +168,11 @@ uint32_t LogPartition::CommitNextEntry(SlotId slot, CachePriority priority,
   if (is_multi_key) context_.index.EndAtomicUpdate(slot);
   if (state.has_corrupt_records) damage_.RemoveOverwrittenRecords(state, entry.GetMutations());
 
-  RetainedLog::Entry fragments;
-  for (const Location& frame : entry.placement) {
-    fragments.push_back(
-        {frame, segments_.GetOrdinal(context_.geometry.GetSegmentIndex(frame.offset))});
+  RetainedLog::Entry fragments(entry.placement.size());
+  for (size_t index = 0; index < fragments.size(); ++index) {
+    const Location& frame = fragments[index].frame = entry.placement[index];
+    fragments[index].ordinal =
+        segments_.GetOrdinal(context_.geometry.GetSegmentIndex(frame.offset));
   }
   retained_.Add(slots_.GetRetainedChain(state), entry.position.sequence, fragments);
   slots_.RemoveFirstEntry(state);

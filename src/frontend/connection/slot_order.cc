@@ -21,7 +21,9 @@ constexpr size_t kMinUnmergedBytes = 3 * kKiB / 2;
 }  // namespace
 
 void SlotOrder::AddWrite(WritePart& write) {
-  write.chain = &chains_[write.slot];
+  std::unique_ptr<WriteChain>& chain = chains_[write.slot];
+  if (chain == nullptr) chain = connection_.GetCore().GetWritePath().AcquireChain();
+  write.chain = chain.get();
   ++write.chain->write_count;
 }
 
@@ -33,7 +35,9 @@ void SlotOrder::RemoveWrite(const WritePart& write) {
   }
   if (--chain.write_count > 0) return;
   if (chain.is_interrupted) --interrupted_chain_count_;
-  chains_.erase(write.slot);
+  const auto entry = chains_.find(write.slot);
+  connection_.GetCore().GetWritePath().RecycleChain(std::move(entry->second));
+  chains_.erase(entry);
   if (chains_.empty()) chains_.clear();  // Frees a large table.
 }
 

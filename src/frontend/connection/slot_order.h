@@ -2,7 +2,6 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/node_hash_map.h>
 
 #include <bitset>
 #include <memory>
@@ -42,7 +41,7 @@ class SlotOrder {
   bool HasWrites(SlotId slot) const { return HasWrites() && chains_.contains(slot); }
   // Returns whether a new write to `slot` is known to be cancelled until the earlier ones end.
   bool IsChainInterrupted(SlotId slot) const {
-    return interrupted_chain_count_ > 0 && HasWrites(slot) && chains_.at(slot).is_interrupted;
+    return interrupted_chain_count_ > 0 && HasWrites(slot) && chains_.at(slot)->is_interrupted;
   }
   void AddWrite(WritePart& write);
   void RemoveWrite(const WritePart& write);
@@ -77,7 +76,7 @@ class SlotOrder {
   void RemoveExpiredFences();
 
   Connection& connection_;
-  absl::node_hash_map<SlotId, WriteChain> chains_;
+  absl::flat_hash_map<SlotId, std::unique_ptr<WriteChain>> chains_;
   uint32_t interrupted_chain_count_ = 0;
   bool uses_fences_ = false;
   absl::flat_hash_map<SlotId, Fence> fences_;

@@ -23,6 +23,9 @@ constexpr size_t kUnreservedValueBytes = 256;
 constexpr int64_t kValueOverdraftBytes = 2 * kMiB;
 // A result waits for the other parts of its operation for one or two of these intervals.
 constexpr Duration kPartialResultInterval = std::chrono::milliseconds(4);
+// An unused chain takes 40 bytes, so they add at most 4% to MemoryLimits::pool_bytes.
+constexpr size_t kPoolBytesPerUnusedChain = kKiB;
+constexpr ptrdiff_t kChainPrefetchDistance = 4;
 
 size_t GetBufferBytes(const WriteRequest& request, size_t part_count) {
   return (part_count - 1) * sizeof(WritePart) + request.mutation_bytes;
@@ -277,6 +280,23 @@ void WritePath::Recycle(PendingWrite& write) {
   buffers_.ShrinkToLimit(pool_.GetUnusedBytes());
 }
 
+std::unique_ptr<WriteChain> WritePath::AcquireChain() {
+  if (unused_chains_.empty()) return std::make_unique<WriteChain>();
+  std::unique_ptr<WriteChain> chain = std::move(unused_chains_.back());
+  unused_chains_.pop_back();
+  if (unused_chains_.size() >= kChainPrefetchDistance) {
+    PrefetchLine<Access::kWrite>(unused_chains_.end()[-kChainPrefetchDistance].get());
+  }
+  *chain = {};
+  return chain;
+}
+
+void WritePath::RecycleChain(std::unique_ptr<WriteChain> chain) {
+  if (unused_chains_.size() < node_.limits.pool_bytes / kPoolBytesPerUnusedChain) {
+    unused_chains_.push_back(std::move(chain));
+  }
+}
+
 PendingWrite& WritePath::QueueWrite(RequestContext& context, const WriteRequest& request,
                                     size_t part_count) {
   PendingWrite& write = pool_.Acquire(request.type, context);
@@ -334,10 +354,15 @@ void WritePath::SubmitBatch(PendingWrite* first) {
   for (PendingWrite* write = first; write != nullptr; write = write->next_in_batch) {
     PrefetchObject<Access::kWrite>(write->next_in_batch);
     for (size_t index = 0; index < write->GetPartCount(); ++index) {
-      WritePart& part = write->GetPart(index);
-      part.observer = this;
-      parts[count++] = &part;
+      parts[count] = &write->GetPart(index);
+      if (write->origin != this) PrefetchObject<Access::kWrite>(parts[count]);
+      ++count;
     }
+  }
+  for (WritePart* const part : std::span(parts).first(count)) {
+    part->observer = this;
+    PrefetchObject<Access::kWrite>(part->chain);
+    PrefetchLine(part->mutations.data());
   }
   replication::WriteSink& sink = *node_.context.write_sinks[loop_.GetIndex()];
   const Instant now = loop_.GetTime();
@@ -359,6 +384,8 @@ void WritePath::SubmitBatch(PendingWrite* first) {
 
 void WritePath::PrefetchWrite(const replication::WriteOperation& operation) const {
   const auto& part = static_cast<const WritePart&>(operation);
+  PrefetchObject<Access::kWrite>(part.chain);
+  PrefetchLine<Access::kWrite>(&part.parent->progress);
   if (part.part_index == 0) PrefetchObject(part.parent);
 }
 
@@ -481,6 +508,11 @@ void WritePath::CompleteParts(PendingWrite& write, WritePartSet done_parts) {
 
 void WritePath::RecordResults(PendingWrite& write, WritePartSet parts, Instant now) {
   RequestMonitor& monitor = write.context->GetCore().GetRequestMonitor();
+  for (const WritePart& part : write.other_parts) {
+    PrefetchLine(&part.slot);
+    PrefetchLine(&part.status);
+    PrefetchLine<Access::kWrite>(part.chain);
+  }
   for (size_t index = 0; index < write.GetPartCount(); ++index) {
     if (!parts[index]) continue;
     const WritePart& part = write.GetPart(index);

@@ -75,6 +75,9 @@ class WritePath final : private replication::WriteObserver {
   bool IsDrained() const { return is_drained_.load(); }
 
   void Recycle(PendingWrite& write);
+  // Nearly every write of a batch starts a chain, so chains are reused.
+  std::unique_ptr<WriteChain> AcquireChain();
+  void RecycleChain(std::unique_ptr<WriteChain> chain);
 
  private:
   friend PendingWrite;
@@ -130,6 +133,7 @@ class WritePath final : private replication::WriteObserver {
   CoreStats& stats_;
   TransientAllocator buffers_;
   OperationPool<PendingWrite> pool_;
+  std::vector<std::unique_ptr<WriteChain>> unused_chains_;
   Outbox submissions_;
   Outbox results_;
   std::unique_ptr<io::Timer> result_timer_;

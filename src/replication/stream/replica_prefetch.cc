@@ -6,11 +6,11 @@ namespace slotkv::replication {
 
 void AnnounceReplicas(const ReplicaTable& table, std::span<const SlotId> slots,
                       PrefetchScope scope) {
+  // TLB misses overlap only in a short loop.
+  for (const SlotId slot : slots) table.PrefetchReplica(slot);
+  if (scope == PrefetchScope::kReplica) return;
   for (const SlotId slot : slots) {
-    const Replica* const replica = table.FindReplica(slot);
-    if (replica == nullptr) continue;
-    PrefetchLine<Access::kWrite>(replica);
-    if (scope != PrefetchScope::kReplica) {
+    if (table.FindReplica(slot) != nullptr) {
       table.GetPartition(slot).Prefetch(slot, storage::PrefetchStage::kLogState);
     }
   }
@@ -41,7 +41,10 @@ void PrefetchReplicas(const ReplicaTable& table, std::span<const SlotId> slots,
   for (const Replica* const replica : replicas) {
     replica->partition.Prefetch(replica->slot, Stage::kEntry);
     if (replica->IsLeader()) PrefetchObject<Access::kWrite>(&*replica->grantees);
-    if (!replica->appended_writes->IsEmpty()) PrefetchObject(&replica->appended_writes->GetLast());
+    if (!replica->appended_writes->IsEmpty()) {
+      PrefetchBytes<Access::kWrite>(&replica->appended_writes->GetLast(),
+                                    sizeof(WriteOperation) + kObserverStateBytes);
+    }
   }
   for (const Replica* const replica : replicas) {
     replica->partition.Prefetch(replica->slot, Stage::kIndex);

@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "base/instrumentation.h"
+#include "base/prefetch.h"
 
 namespace slotkv::replication {
 
@@ -25,8 +26,9 @@ RequestHistory RequestTable::CreateHistory(uint64_t forgotten_timestamp_ms) {
 void RequestTable::Record(RequestHistory& history, protocol::RequestId request,
                           protocol::EntryType type) {
   if (request.nonce == 0) return;
-  entries_[next_index_ % entries_.size()] = {request.nonce, type, history.newest_index,
-                                             history.max_timestamp_ms};
+  const size_t position = next_index_ % entries_.size();
+  PrefetchNextElements(std::span(entries_), position);
+  entries_[position] = {request.nonce, type, history.newest_index, history.max_timestamp_ms};
   history = {next_index_++, std::max(history.max_timestamp_ms, request.timestamp_ms)};
   max_timestamp_ms_ = std::max(max_timestamp_ms_, request.timestamp_ms);
 }

@@ -19,6 +19,9 @@ namespace slotkv::replication {
 class DeliveryReporter;
 struct WriteOperation;
 
+// The bytes that follow a WriteOperation and are prefetched with it, for its observer's state.
+inline constexpr size_t kObserverStateBytes = 40;
+
 class WriteObserver {
  public:
   virtual ~WriteObserver() = default;

@@ -149,7 +149,7 @@ MemoryBudget ComputeMemoryBudget(const StoreOptions& options, const Geometry& ge
     budget.pool_bytes = (has_large_writes ? 2 : 1) * Arena::kHugePageBytes;
   }
   budget.liveness_bytes = LivenessMap::GetMemoryBytes(geometry.GetFileBytes(), memory_bytes / 256);
-  budget.entry_region_bytes = std::bit_floor(budget.uncommitted_bytes / 8);
+  budget.entry_region_bytes = std::bit_floor(budget.uncommitted_bytes / (has_large_writes ? 4 : 8));
   const size_t table_bytes = budget.liveness_bytes + budget.entry_region_bytes +
                              SlotTable::GetMemoryBytes(options.partition_count);
   if (memory_bytes >= kMinHugePageTablesMemoryBytes) {

@@ -43,7 +43,11 @@ void WritePrefetcher::LoadBatch() {
     }
     if (!search.is_found) {
       if (search.access == Access::kWrite) PrefetchInsert(probe.GetLeaf(), entries, search.index);
-    } else if (word.IsCached()) {
+      continue;
+    }
+    // Readers on other cores share the entry's line.
+    if (search.access == Access::kWrite) entries.Prefetch<Access::kWrite>(search.entry);
+    if (word.IsCached()) {
       hits[hit_count++] = {first_index + index, &memory_.GetBlock(word.GetBlock())};
     }
   }
