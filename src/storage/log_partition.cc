@@ -121,8 +121,8 @@ protocol::LogEntry LogPartition::GetUncommittedEntry(SlotId slot, Sequence seque
 }
 
 void LogPartition::Prefetch(SlotId slot, PrefetchStage stage) const {
+  if (stage == PrefetchStage::kLogState) return slots_.PrefetchState(slot);
   const SlotState* const state = slots_.Find(slot);
-  if (stage == PrefetchStage::kLogState) return PrefetchObject(state);
   if (state == nullptr || state->durable_count == 0) return;
   if (stage == PrefetchStage::kEntry) {
     PrefetchObject<Access::kWrite>(&slots_.GetRetainedChain(*state));

@@ -16,40 +16,46 @@ SlotTable::SlotTable(PartitionContext& context, SegmentTable& segments)
       segments_(segments),
       pool_(context.budget.entry_region_bytes, 2 * context.budget.uncommitted_bytes,
             context.write_memory.GetResource()),
-      positions_(kSlotCount, context.write_memory.GetResource()),
-      states_(context.write_memory.GetResource()),
-      retained_chains_(context.write_memory.GetResource()) {
-  states_.reserve(GetMaxSlotCount(context.geometry.partition_count));
-  retained_chains_.reserve(states_.capacity());
+      partition_count_reciprocal_(UINT32_MAX / context.geometry.partition_count + 1),
+      max_slot_count_(GetMaxSlotCount(context.geometry.partition_count)),
+      allocator_(context.write_memory.GetResource()),
+      states_(allocator_.allocate_object<SlotState>(max_slot_count_)),
+      retained_chains_(allocator_.allocate_object<RetainedLog::Chain>(max_slot_count_)) {
+  state_indexes_.reserve(max_slot_count_);
+}
+
+SlotTable::~SlotTable() {
+  for (SlotState& state : GetStates()) std::destroy_at(&state);
+  allocator_.deallocate_object(states_, max_slot_count_);
+  allocator_.deallocate_object(retained_chains_, max_slot_count_);
 }
 
 size_t SlotTable::GetMemoryBytes(size_t partition_count) {
-  return kSlotCount * sizeof(uint16_t) +
-         GetMaxSlotCount(partition_count) * (sizeof(SlotState) + sizeof(RetainedLog::Chain));
+  return sizeof(has_state_) +
+         GetMaxSlotCount(partition_count) *
+             (sizeof(SlotState) + sizeof(RetainedLog::Chain) + sizeof(uint16_t));
 }
 
-SlotState& SlotTable::GetOrCreate(SlotId slot) {
-  if (positions_[slot] == 0) {
-    SLOTKV_CHECK(context_.OwnsSlot(slot), "slot {} does not belong to partition {}", slot,
-                 context_.partition_index);
-    states_.push_back({.slot = slot});
-    retained_chains_.emplace_back();
-    positions_[slot] = states_.size();
-  }
-  return states_[positions_[slot] - 1];
+void SlotTable::CreateState(SlotId slot) {
+  SLOTKV_CHECK(context_.OwnsSlot(slot), "slot {} does not belong to partition {}", slot,
+               context_.partition_index);
+  const size_t index = GetStateIndex(slot);
+  std::construct_at(states_ + index)->slot = slot;
+  std::construct_at(retained_chains_ + index);
+  state_indexes_.push_back(index);
+  has_state_[slot] = true;
 }
 
 const LoggedClock* SlotTable::FindClock(const SlotState& state) const {
   if (clocks_.empty()) return nullptr;
-  const LoggedClock& clock = clocks_[&state - states_.data()];
+  const LoggedClock& clock = clocks_[&state - states_];
   return clock.ordinal == 0 ? nullptr : &clock;
 }
 
 void SlotTable::SetClock(const SlotState& state, const ClockFrame& frame, SegmentOrdinal ordinal) {
   if (FindClock(state) == nullptr) ++clock_count_;
-  clocks_.resize(states_.capacity());
-  clocks_[&state - states_.data()] = {ordinal, frame.boot_id, frame.slot_time_ns,
-                                      frame.monotonic_time_ns};
+  clocks_.resize(max_slot_count_);
+  clocks_[&state - states_] = {ordinal, frame.boot_id, frame.slot_time_ns, frame.monotonic_time_ns};
 }
 
 std::optional<TableId> SlotTable::FindTable(const FooterEntry& entry) const {

@@ -3,8 +3,10 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
+#include <bitset>
 #include <memory>
 #include <optional>
+#include <ranges>
 #include <span>
 #include <vector>
 
@@ -75,28 +77,42 @@ struct LoggedClock {
   int64_t monotonic_time_ns = 0;
 };
 
-// The logs of a partition's slots. A slot gets a state when it is first used, at a fixed address.
+// The logs of a partition's slots. A slot gets a state when it is first used. Its address
+// follows from the slot by arithmetic, so a prefetch waits for no other cache miss.
 class SlotTable {
  public:
   SlotTable(PartitionContext& context, SegmentTable& segments);
+  SlotTable(const SlotTable&) = delete;
+  SlotTable& operator=(const SlotTable&) = delete;
+  ~SlotTable();
 
   static size_t GetMemoryBytes(size_t partition_count);
 
   // Requires: `slot` belongs to the partition.
-  SlotState& GetOrCreate(SlotId slot);
+  SlotState& GetOrCreate(SlotId slot) {
+    if (!has_state_[slot]) CreateState(slot);
+    return states_[GetStateIndex(slot)];
+  }
   const SlotState* Find(SlotId slot) const {
-    return positions_[slot] == 0 ? nullptr : &states_[positions_[slot] - 1];
+    return has_state_[slot] ? states_ + GetStateIndex(slot) : nullptr;
+  }
+  void PrefetchState(SlotId slot) const {
+    PrefetchLine<Access::kWrite>(states_ + GetStateIndex(slot));
   }
   ReplicaGeneration GetGeneration(SlotId slot) const {
     const SlotState* const state = Find(slot);
     return state == nullptr ? 0 : state->generation;
   }
-  std::span<SlotState> GetStates() { return states_; }
+  // Returns a random-access range, in the order of creation.
+  auto GetStates() {
+    return std::views::transform(state_indexes_,
+                                 [this](uint16_t index) -> SlotState& { return states_[index]; });
+  }
   RetainedLog::Chain& GetRetainedChain(const SlotState& state) {
-    return retained_chains_[&state - states_.data()];
+    return retained_chains_[&state - states_];
   }
   const RetainedLog::Chain& GetRetainedChain(const SlotState& state) const {
-    return retained_chains_[&state - states_.data()];
+    return retained_chains_[&state - states_];
   }
 
   // Returns null unless the log has a clock of `state`.
@@ -111,9 +127,7 @@ class SlotTable {
   template <typename Range>
   void PrefetchKeys(const Range& entries, size_t first_index) const {
     const size_t end_index = std::min(entries.size(), first_index + kPrefetchGroupSize);
-    for (size_t i = first_index; i < end_index; ++i) {
-      if (const SlotState* const state = Find(entries[i].slot)) PrefetchObject(&state->generation);
-    }
+    for (size_t i = first_index; i < end_index; ++i) PrefetchState(entries[i].slot);
     for (size_t i = first_index; i < end_index; ++i) {
       const FooterEntry& entry = entries[i];
       if (const auto table = FindTable(entry))
@@ -142,15 +156,23 @@ class SlotTable {
   void ResetLog(SlotState& state, ReplicaGeneration generation, LogPosition committed);
 
  private:
+  // Returns `slot` divided by the number of partitions.
+  size_t GetStateIndex(SlotId slot) const { return slot * partition_count_reciprocal_ >> 32; }
+  void CreateState(SlotId slot);
   void ReleaseEntry(std::unique_ptr<PendingEntry> entry);
 
   PartitionContext& context_;
   SegmentTable& segments_;
   PendingEntryPool pool_;
-  std::pmr::vector<uint16_t> positions_;  // One more than each slot's index in `states_`, or zero.
-  std::pmr::vector<SlotState> states_;
-  std::pmr::vector<RetainedLog::Chain> retained_chains_;  // One for each of `states_`.
-  std::vector<LoggedClock> clocks_;                       // The same, once any slot has a clock.
+  const uint64_t partition_count_reciprocal_;  // 2^32 divided by that count, rounded up.
+  const size_t max_slot_count_;
+  std::pmr::polymorphic_allocator<> allocator_;
+  // Both have `max_slot_count_` elements. Only those of the slots in `has_state_` are constructed.
+  SlotState* const states_;
+  RetainedLog::Chain* const retained_chains_;
+  std::bitset<kSlotCount> has_state_;
+  std::vector<uint16_t> state_indexes_;  // Of the slots in `has_state_`.
+  std::vector<LoggedClock> clocks_;      // Indexed like `states_`, once any slot has a clock.
   size_t clock_count_ = 0;
   uint64_t max_discarded_id_ = 0;
   absl::flat_hash_map<SlotId, Sequence> max_discarded_sequences_;

@@ -105,7 +105,7 @@ void LogSealer::Advance(bool should_seal, bool is_space_short) {
 }
 
 void LogSealer::QueueMarks() {
-  const std::span<SlotState> states = slots_.GetStates();
+  const auto states = slots_.GetStates();
   const SegmentOrdinal min_ordinal =
       SLOTKV_PLANTED_BUG("renew_too_few_marks") ? replay_ordinal_ : min_mark_ordinal_;
   for (size_t& index = *next_state_index_; index < states.size();) {
