@@ -1,5 +1,8 @@
 #pragma once
 
+#include <algorithm>
+#include <utility>
+
 #include "replication/poll_timer.h"
 
 namespace slotkv::replication {
@@ -10,36 +13,45 @@ namespace slotkv::replication {
 // A window ends kDuration after the previous one, so an idle core delays nothing. The core then
 // admits the queued writes and syncs its logs. After that sync it sends the new entries together
 // with its acknowledgements and commit notices. A write waits for at most two windows: the leader's
-// and a follower's. Only speed depends on this class.
+// and a follower's. On a busy core the other writes, which are *urgent*, also join the window, and
+// shorten it. Only speed depends on this class.
 class CommitWindow {
  public:
   static constexpr Duration kDuration = std::chrono::milliseconds(6);
-  // A window ends early at either size, beyond which its fixed costs are negligible.
-  static constexpr size_t kMaxEntryCount = 192;
-  static constexpr size_t kMaxBytes = 128 * kKiB;
+  // Each entry counts as this many bytes beyond its mutations.
+  static constexpr size_t kEntryOverheadBytes = 128;
 
-  explicit CommitWindow(PollTimer& timer) : timer_(timer) {}
+  // A window ends early at `max_bytes`, which the links and the logs must be able to take at once.
+  explicit CommitWindow(PollTimer& timer, size_t max_bytes = kMiB / 2)
+      : timer_(timer), max_bytes_(max_bytes) {}
 
   // Call it for each delayable write that is queued, and each delayable entry that is received.
   void AddEntry(size_t byte_count) {
-    ++entry_count_;
-    byte_count_ += byte_count;
+    byte_count_ += byte_count + kEntryOverheadBytes;
     timer_.RequestPoll(GetEndTime());
+  }
+  // The same for an urgent write, which limits the window to `max_duration`.
+  void AddUrgentWrite(size_t byte_count, Duration max_duration) {
+    urgent_duration_ = std::min(urgent_duration_, max_duration);
+    AddEntry(byte_count);
   }
 
   // Returns whether a window with entries has ended. If so, its flush begins.
   bool BeginFlushIfDue(Instant now) {
-    if (entry_count_ == 0) return false;
+    if (byte_count_ == 0) return false;
     if (now < GetEndTime()) {
       timer_.RequestPoll(GetEndTime());
       return false;
     }
-    entry_count_ = byte_count_ = 0;
+    byte_count_ = 0;
+    is_flush_urgent_ = std::exchange(urgent_duration_, Duration::max()) != Duration::max();
     start_time_ = now;
     return is_flushing_ = true;
   }
-  // The entries that a leader appends during a flush are delayable.
+  // The entries that a leader appends during a flush are delayable. If the window has had an
+  // urgent write, they are so only in the leader's log.
   bool IsFlushing() const { return is_flushing_; }
+  bool IsFlushUrgent() const { return is_flush_urgent_; }
   void EndFlush() { is_flushing_ = false; }
   Instant GetStartTime() const { return start_time_; }
 
@@ -50,15 +62,17 @@ class CommitWindow {
 
  private:
   Instant GetEndTime() const {
-    const bool is_full = entry_count_ >= kMaxEntryCount || byte_count_ >= kMaxBytes;
-    return is_full ? Instant::min() : start_time_ + kDuration;
+    return byte_count_ >= max_bytes_ ? Instant::min()
+                                     : start_time_ + std::min(kDuration, urgent_duration_);
   }
 
   PollTimer& timer_;
+  const size_t max_bytes_;
   Instant start_time_ = Instant::min();  // When the previous window ended.
-  size_t entry_count_ = 0;
+  Duration urgent_duration_ = Duration::max();
   size_t byte_count_ = 0;
   bool is_flushing_ = false;
+  bool is_flush_urgent_ = false;
 };
 
 }  // namespace slotkv::replication

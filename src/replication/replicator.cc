@@ -72,7 +72,7 @@ void Replicator::Poll() {
   roles_.slot_tasks.Poll(now);
   if (window_.BeginFlushIfDue(now)) roles_.write_admission.AdmitBlock(now);
   roles_.write_admission.Poll(now);
-  if (!roles_.write_admission.HasDeferredPuts()) EndWindowFlush();
+  if (!roles_.write_admission.HasDeferredPuts()) EndWindowFlush(now);
   roles_.committer.SendDueCommitNotices(now);
   roles_.reconfigurator.Poll(now);
   if (sweeps_.retry_sweep_.IsAboutToStart(now)) {
@@ -102,6 +102,9 @@ void Replicator::SubmitWrite(WriteOperation& operation, Instant now) {
   roles_.write_admission.QueueWrite(operation, now);
   if (operation.is_delayable) {
     window_.AddEntry(operation.mutations.size());
+  } else if (const Duration interval = host_.GetBatchInterval(); interval > Duration::zero()) {
+    // A follower with the same load syncs within one more interval.
+    window_.AddUrgentWrite(operation.mutations.size(), 2 * interval);
   } else {
     has_urgent_write_ = true;
   }
@@ -109,16 +112,17 @@ void Replicator::SubmitWrite(WriteOperation& operation, Instant now) {
 
 void Replicator::FlushWrites(Instant now) {
   if (!std::exchange(has_urgent_write_, false)) return;
-  EndWindowFlush();
+  EndWindowFlush(now);
   roles_.write_admission.AdmitBlock(now);
   // Otherwise the poll that appends them flushes.
   if (!roles_.write_admission.HasDeferredPuts()) roles_.stream_sender.FlushIfDue(now);
 }
 
-void Replicator::EndWindowFlush() {
+void Replicator::EndWindowFlush(Instant now) {
   if (!window_.IsFlushing()) return;
   SLOTKV_PROBE("replication.window_flushed");
   window_.EndFlush();
+  roles_.stream_sender.OnWindowFlushed(now);
   for (storage::Partition* const partition : options_.partitions) {
     if (partition != nullptr) partition->SyncDelayedEntries();
   }

@@ -108,7 +108,7 @@ class Replicator final : public WriteSink,
   }
 
  private:
-  void EndWindowFlush();
+  void EndWindowFlush(Instant now);
   void AdvanceLog(Replica& replica);
   void Tick(Replica& replica, Instant now);
 
@@ -122,7 +122,7 @@ class Replicator final : public WriteSink,
   PeerTable peers_{host_, cluster_, options_.link_window_bytes};
   ReplicaTable replicas_{options_.partitions, options_.replica_memory};
   ReplicaSweeps sweeps_{poll_timer_};
-  CommitWindow window_{poll_timer_};
+  CommitWindow window_{poll_timer_, options_.link_window_bytes / 2};
   ReportQueue reports_{host_, poll_timer_};
   const CoreServices core_{options_,
                            host_,

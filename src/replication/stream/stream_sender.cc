@@ -47,7 +47,7 @@ void StreamSender::SendEntry(std::span<Peer* const> peers, const Replica& replic
       .slot = replica.slot,
       .commit_distance =
           static_cast<uint16_t>(distance <= StreamEntryHeader::kMaxCommitDistance ? distance : 0),
-      .is_delayable = static_cast<uint16_t>(entry.is_delayable),
+      .is_delayable = static_cast<uint16_t>(entry.is_delayable && !core_.window.IsFlushUrgent()),
       .has_stamp = static_cast<uint16_t>(stamp.IsSet()),
       .payload_bytes =
           static_cast<uint32_t>(entry.absorbed_requests.size() + entry.mutations.size()),
@@ -73,9 +73,7 @@ void StreamSender::SendEntry(std::span<Peer* const> peers, const Replica& replic
     ActivatePeer(*peer);
   }
   has_delayed_entries_ |= entry.is_delayable;
-  RequestFlush(entry.is_delayable
-                   ? std::max(earliest_flush_time_, core_.window.GetStartTime() + kMaxSyncWait)
-                   : earliest_flush_time_);
+  if (!entry.is_delayable) RequestFlush(Instant::min());
   if (!is_buffered) FlushWriters();
   core_.sweeps.ScheduleRetrySweep();
 }
@@ -86,8 +84,12 @@ void StreamSender::OnCommit() {
   RequestFlush(now + kCommitNoticeDelay + core_.window.GetMaxDelay(now));
 }
 
+void StreamSender::OnWindowFlushed(Instant now) {
+  if (has_delayed_entries_) RequestFlush(now + kMaxSyncWait);
+}
+
 void StreamSender::OnDurable() {
-  if (has_delayed_entries_) RequestFlush(earliest_flush_time_);
+  if (has_delayed_entries_) RequestFlush(Instant::min());
 }
 
 void StreamSender::HandleStampEcho(Member sender, const StampEcho& echo) const {
@@ -121,13 +123,12 @@ void StreamSender::ActivatePeer(Peer& peer) {
 
 void StreamSender::ScheduleFlush(Peer& peer) {
   ActivatePeer(peer);
-  RequestFlush(earliest_flush_time_);
+  RequestFlush(Instant::min());
 }
 
 void StreamSender::FlushIfDue(Instant now) {
   if (now < flush_time_) return;
   flush_time_ = Instant::max();
-  earliest_flush_time_ = now + core_.host.GetBatchInterval();
   for (Peer* const peer : active_peers_) CollectCommittedEntries(*peer);
   FlushWriters();
   std::erase_if(active_peers_, [](Peer* peer) {
@@ -145,7 +146,7 @@ void StreamSender::Poll(Instant now) {
 void StreamSender::Tick() {
   for (Peer* const peer : active_peers_) {
     TickWindows(core_, peer->outgoing.GetMutable());
-    RequestFlush(earliest_flush_time_);
+    RequestFlush(Instant::min());
   }
   if (!ShouldFreeLargeBuffers(core_)) return;
   core_.peers.VisitPeers([](Peer& peer) { peer.outgoing.GetMutable().FreeLargeBuffers(); });

@@ -34,6 +34,8 @@ class StreamSender {
                  const protocol::LogEntry& entry, uint32_t credit_cost);
   // Call it when a leader has committed an entry.
   void OnCommit();
+  // Call it when the writes of a commit window have been appended.
+  void OnWindowFlushed(Instant now);
   // Call it when entries have become durable on this node.
   void OnDurable();
   void HandleDurableRange(Peer& peer, Member sender, const StreamRange& range);
@@ -41,8 +43,6 @@ class StreamSender {
 
   // Makes the next flush include the writer of `peer`.
   void ScheduleFlush(Peer& peer);
-  // Returns the time before which new entries are only buffered.
-  Instant GetEarliestFlushTime() const { return earliest_flush_time_; }
   void FlushIfDue(Instant now);
   // Sends what is due, and requests the next poll.
   void Poll(Instant now);
@@ -65,7 +65,6 @@ class StreamSender {
   std::vector<Peer*> active_peers_;   // Those with entries in flight or buffered output.
   bool has_delayed_entries_ = false;  // In `entry_buffer_`.
   Instant flush_time_ = Instant::max();
-  Instant earliest_flush_time_ = Instant::min();
 };
 
 }  // namespace slotkv::replication

@@ -123,9 +123,11 @@ void WriteAdmission::AdmitGroup(WriteBlock::Group group, Instant now) {
   }
   if (writes.IsEmpty()) return;
   Replica* replica = core_.replicas.FindReplica(group.slot);
-  if (replica != nullptr && !replica->HasHeldWrites() && IsHotKey(*replica, writes.GetFirst())) {
+  // A commit window has collected the puts of a hot key already.
+  if (replica != nullptr && !core_.window.IsFlushing() && !replica->HasHeldWrites() &&
+      IsHotKey(*replica, writes.GetFirst())) {
     deferral_sweep_.Push(group.slot);
-    deferral_sweep_.LimitStartTime(stream_sender_.GetEarliestFlushTime());
+    deferral_sweep_.StartEarly();
   } else if (replica == nullptr || !replica->HasHeldWrites()) {
     while (AdmitNextWrite(replica, writes, now)) {
       if (!writes.IsEmpty()) continue;

@@ -18,7 +18,7 @@ namespace slotkv::replication {
 
 // Decides whether a client's write is appended, held, deduplicated, redirected or refused.
 //
-// The puts or updates of a hot key are *deferred* until the streams are flushed, and then share one
+// The puts or updates of a hot key are *deferred* until the next poll, and then share one
 // entry that has the last value and all request IDs
 // (journal/decisions/replication/put-absorption.md).
 class WriteAdmission {

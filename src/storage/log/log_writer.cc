@@ -75,7 +75,9 @@ void LogWriter::QueueEntry(SlotState& state, std::string_view mutations, bool is
 }
 
 void LogWriter::SyncDelayedEntries() {
-  if (std::exchange(delayed_item_count_, 0) > 0) Schedule();
+  if (std::exchange(delayed_item_count_, 0) == 0) return;
+  spacing_timer_->Cancel();
+  Schedule();
 }
 
 bool LogWriter::FormatAtOnce(SlotState& state, PendingEntry& entry, std::string_view mutations) {

@@ -56,20 +56,54 @@ TEST_F(CommitWindowTest, OtherWriteEndsTheWindowAndKeepsTheOrder) {
   EXPECT_EQ(Read(0, "k"), "v3");
 }
 
+TEST_F(CommitWindowTest, BusyCoreCollectsUrgentPutsOfOneKeyInOneEntry) {
+  MakeBusy(0);
+  // The redirected writes start a window at each follower.
+  for (const NodeId node : {1, 2}) Submit(node, "k", "v");
+  SetWritesDelayable(false);
+  const Sequence sequence = GetLastSequence();
+  Submit(0, "k", "v2");
+  const ScriptedWrite& write = Submit(0, "k", "v3");
+  RunFor(CommitWindow::kDuration);
+  EXPECT_EQ(write.status, KeyStatus::kOk);
+  EXPECT_EQ(GetLastSequence(), sequence + 1);
+  EXPECT_EQ(Read(0, "k"), "v3");
+}
+
+TEST_F(CommitWindowTest, UrgentWriteShortensTheWindowOfABusyCore) {
+  MakeBusy(0);
+  StartWindow();
+  const Sequence sequence = GetLastSequence();
+  Submit(0, "delayable", "v");
+  SetWritesDelayable(false);
+  Submit(0, "urgent", "v");
+  EXPECT_EQ(GetLastSequence(), sequence);
+  RunFor(milliseconds(1));
+  EXPECT_EQ(GetLastSequence(), sequence + 2);
+}
+
 TEST_F(CommitWindowTest, FullWindowEndsEarly) {
   StartWindow();
   const Sequence sequence = GetLastSequence();
-  for (size_t index = 1; index < CommitWindow::kMaxEntryCount; ++index) {
-    Submit(0, std::to_string(index), "v");
+  constexpr size_t kEntryCount = 16;
+  const size_t max_bytes = ReplicatorOptions{}.link_window_bytes / 2;
+  const std::string value(max_bytes / kEntryCount - CommitWindow::kEntryOverheadBytes, 'v');
+  for (size_t index = 1; index < kEntryCount; ++index) {
+    Submit(0, std::to_string(index), value.c_str());
   }
   RunFor(milliseconds(1));
   EXPECT_EQ(GetLastSequence(), sequence);
-  Submit(0, "last", "v");
+  Submit(0, "last", value.c_str());
   RunFor(milliseconds(1));
-  EXPECT_EQ(GetLastSequence(), sequence + CommitWindow::kMaxEntryCount);
-  Submit(0, "large", std::string(CommitWindow::kMaxBytes, 'v').c_str());
+  EXPECT_EQ(GetLastSequence(), sequence + kEntryCount);
+}
+
+TEST_F(CommitWindowTest, LargeWriteEndsTheWindow) {
+  StartWindow();
+  const Sequence sequence = GetLastSequence();
+  Submit(0, "large", std::string(ReplicatorOptions{}.link_window_bytes / 2, 'v').c_str());
   RunFor(milliseconds(1));
-  EXPECT_EQ(GetLastSequence(), sequence + CommitWindow::kMaxEntryCount + 1);
+  EXPECT_EQ(GetLastSequence(), sequence + 1);
 }
 
 TEST_F(CommitWindowTest, FollowerSyncsAtTheEndOfItsOwnWindow) {

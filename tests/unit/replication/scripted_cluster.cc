@@ -91,7 +91,7 @@ class ScriptedCluster::Process final : public ReplicatorHost {
   Duration GetBusyDuration() const override {
     return cluster.busy_nodes_.contains(member.node) ? GetTime().time_since_epoch() : Duration();
   }
-  bool ShouldYield() override { return GetBatchInterval() > Duration::zero(); }
+  bool ShouldYield() override { return cluster.yielding_nodes_.contains(member.node); }
   Duration GetBatchInterval() override {
     return std::chrono::milliseconds(cluster.busy_nodes_.contains(member.node) ? 1 : 0);
   }

@@ -86,7 +86,11 @@ class ScriptedCluster {
   void SetUnixTime(NodeId node, uint64_t time_ms) { unix_times_ms_[node] = time_ms; }
   // Applies to the processes that start afterwards.
   void ChangeBootId() { ++boot_id_; }
-  void MakeBusy(NodeId node) { busy_nodes_.insert(node); }
+  void MakeBusy(NodeId node) {
+    busy_nodes_.insert(node);
+    MakeTasksYield(node);
+  }
+  void MakeTasksYield(NodeId node) { yielding_nodes_.insert(node); }
   void StallDisk(NodeId node) { stalled_disks_.insert(node); }
   // Stops the timers of `node`, which still handles messages.
   void SuspendPolls(NodeId node) { nodes_without_polls_.insert(node); }
@@ -165,6 +169,7 @@ class ScriptedCluster {
   std::set<NodeId> nodes_without_maps_;
   std::set<NodeId> stalled_disks_;
   std::set<NodeId> busy_nodes_;
+  std::set<NodeId> yielding_nodes_;
   std::map<MessageType, int> message_counts_;
   std::set<NodeId> nodes_without_polls_;
   std::set<NodeId> nodes_without_links_;

@@ -120,13 +120,13 @@ TEST_F(StreamTest, OnlyABusyCoreDelaysItsNextSend) {
   };
   EXPECT_EQ(count_blocks_of_two_writes(), 4);
   MakeBusy(0);
-  EXPECT_EQ(count_blocks_of_two_writes(), 2);
+  EXPECT_EQ(count_blocks_of_two_writes(), 0);
   RunFor(milliseconds(2));
   EXPECT_EQ(TakeMessageCounts()[kStreamBlock], 2);
 }
 
 TEST_F(StreamTest, BusyCoreAdmitsALargeBlockInSeveralTasks) {
-  MakeBusy(0);
+  MakeTasksYield(0);
   const Sequence start_sequence = GetPartition(0).GetDisk().log.last.sequence;
   const ScriptedWrite* last_write = nullptr;
   for (int index = 0; index < 200; ++index) {
@@ -140,7 +140,7 @@ TEST_F(StreamTest, BusyCoreAdmitsALargeBlockInSeveralTasks) {
 }
 
 TEST_F(StreamTest, BusyCoreReleasesHeldWritesInSeveralTasks) {
-  MakeBusy(0);
+  MakeTasksYield(0);
   const Sequence start_sequence = GetPartition(0).GetDisk().log.last.sequence;
   // The second put of the key is deferred, and holds the others.
   SubmitPut(kTestSlot, "0");
