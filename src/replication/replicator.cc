@@ -62,9 +62,9 @@ void Replicator::Poll() {
   if (now - std::exchange(last_poll_time_, now) > kPauseThreshold) resume_time_ = now;
   poll_timer_.ResumeInputIfRequested();
 
-  ContinueSweep(
-      core_, sweeps_.commit_sweep_, now, [this](Replica& replica) { AdvanceLog(replica); },
-      PrefetchScope::kCommit);
+  // A commit takes nine dependent cache misses, which a step waits for only once.
+  ContinueSweepInSteps(core_, sweeps_.commit_sweep_, now, kPrefetchBatchSize, PrefetchScope::kLog,
+                       [this](std::span<const SlotId> slots) { AdvanceLogs(slots); });
   leases_.grantor.Poll(now, [this](Replica& replica) { dispatcher_.ResumeAfterGrantees(replica); });
   grants_.Poll(now);
   leases_.leaderless_sessions.Poll(now);
@@ -135,14 +135,40 @@ void Replicator::OnDurable(std::span<const SlotId> slots) {
   roles_.stream_sender.OnDurable();
 }
 
-void Replicator::AdvanceLog(Replica& replica) {
-  if (replica.IsInstalling()) return;
+void Replicator::AdvanceLogs(std::span<const SlotId> slots) {
+  absl::InlinedVector<Replica*, kPrefetchBatchSize> replicas;
+  for (const SlotId slot : slots) {
+    Replica* const replica = replicas_.FindReplica(slot);
+    if (replica == nullptr || replica->IsInstalling()) continue;
+    replicas.push_back(replica);
+    if (!leases_.grantor.HasLeases()) continue;
+    if (replica->IsLeader()) {
+      PrefetchObject<Access::kWrite>(&*replica->grantees);
+    } else {
+      read_gate_.GetFollowerGate().PrefetchSlot(slot);
+    }
+  }
+  // A leader with grantees is visited up to four times for one commit.
+  const auto has_no_commit = [this](Replica* replica) {
+    return replica->IsServing() && !roles_.committer.RaiseCommitSequence(*replica);
+  };
+  replicas.erase(std::remove_if(replicas.begin(), replicas.end(), has_no_commit), replicas.end());
+  PrefetchNextCommits(replicas);
+  for (Replica* const replica : replicas) {
+    if (replica->IsServing()) {
+      roles_.committer.ApplyCommittedEntries(*replica);
+    } else {
+      AdvanceNonServingLog(*replica);
+    }
+  }
+}
+
+void Replicator::AdvanceNonServingLog(Replica& replica) {
   if (replica.IsLeader()) {
     roles_.committer.AdvanceCommit(replica);
   } else if (replica.HasLeaderPeer() && !replica.NeedsCopy()) {
     roles_.follower.AcknowledgeDurableEntries(replica);
   }
-  if (replica.IsServing()) return;
   log_.local_log.ApplyCommittedEntries(replica);
   if (replica.IsLeader()) leases_.handover.ReadUnderReceivedLease(replica);
 }

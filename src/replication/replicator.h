@@ -109,7 +109,8 @@ class Replicator final : public WriteSink,
 
  private:
   void EndWindowFlush(Instant now);
-  void AdvanceLog(Replica& replica);
+  void AdvanceLogs(std::span<const SlotId> slots);
+  void AdvanceNonServingLog(Replica& replica);
   void Tick(Replica& replica, Instant now);
 
   const ReplicatorOptions options_;

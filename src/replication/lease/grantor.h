@@ -41,6 +41,7 @@ class Grantor {
   // Sends the queued updates and handles timeouts. Calls `on_release` for each replica that may
   // have lost a grantee for which it waited.
   void Poll(Instant now, absl::FunctionRef<void(Replica&)> on_release);
+  bool HasLeases() const { return active_lease_count_ > 0; }
 
  private:
   struct UnconfirmedUpdate {
@@ -72,7 +73,6 @@ class Grantor {
     LogPosition position;
   };
 
-  bool HasLeases() const { return active_lease_count_ > 0; }
   // Returns null if the grant has ended.
   Lease* FindLease(const Grantee& grantee) const;
   Lease& GetOrCreateLease(io::PeerEndpoint endpoint);

@@ -15,13 +15,14 @@ using ReportType = protocol::SlotReport::Type;
 }  // namespace
 
 void Committer::AdvanceCommit(Replica& replica) {
-  if (!replica.IsServing()) {
-    if (replica.GetLeadership()->GetPhase() == Phase::kStartingEpoch) {
-      RequestActivationIfDurable(replica);
-    }
-    return;
+  if (replica.IsServing()) {
+    if (RaiseCommitSequence(replica)) ApplyCommittedEntries(replica);
+  } else if (replica.GetLeadership()->GetPhase() == Phase::kStartingEpoch) {
+    RequestActivationIfDurable(replica);
   }
+}
 
+bool Committer::RaiseCommitSequence(Replica& replica) {
   const storage::SlotLogState log = replica.GetLogState();
   const Sequence voter_sequence = replica.GetVoterSequence();
   // The index refers only to records on this node's disk, so its log is one of the two copies.
@@ -30,9 +31,14 @@ void Committer::AdvanceCommit(Replica& replica) {
                                        : std::min(log.durable_sequence, voter_sequence);
   replica.commits.LearnCommit(grantor_.RequestCommit(replica, quorum_sequence));
   if (log.durable_sequence < voter_sequence) core_.sweeps.AwaitDurability(replica);
-  if (replica.commits.GetCommitSequence() <= log.committed.sequence) return;
+  if (replica.commits.GetCommitSequence() <= log.committed.sequence) return false;
 
   append_times_.PrefetchSlot(replica.slot);
+  return true;
+}
+
+void Committer::ApplyCommittedEntries(Replica& replica) {
+  const storage::SlotLogState log = replica.GetLogState();
   local_log_.ApplyCommittedEntries(replica);
   append_times_.RecordApplied(replica.slot,
                               std::min(replica.commits.GetCommitSequence(), log.durable_sequence),

@@ -22,6 +22,10 @@ class Committer {
   // Acts on a follower's, or this node's, log having become durable: commits entries, or requests
   // the activation of a pending epoch.
   void AdvanceCommit(Replica& replica);
+  // Its two steps for a serving leader. If the first returns true, the second must follow in the
+  // same task, before any other use of `replica`.
+  bool RaiseCommitSequence(Replica& replica);
+  void ApplyCommittedEntries(Replica& replica);
 
   // Sends the commit notices that no stream carries.
   void SendDueCommitNotices(Instant now);

@@ -18,16 +18,15 @@ void AnnounceReplicas(const ReplicaTable& table, std::span<const SlotId> slots,
 
 void PrefetchReplicas(const ReplicaTable& table, std::span<const SlotId> slots,
                       PrefetchScope scope) {
-  using Stage = storage::PrefetchStage;
   if (slots.size() < 2) return;
   AnnounceReplicas(table, slots, scope);
-  std::array<const Replica*, kPrefetchBatchSize> found;
+  std::array<Replica*, kPrefetchBatchSize> found;
   size_t count = 0;
   for (const SlotId slot : slots) {
     found[count] = table.FindReplica(slot);
     if (found[count] != nullptr) ++count;
   }
-  const std::span<const Replica*> replicas = std::span(found).first(count);
+  const std::span<Replica*> replicas = std::span(found).first(count);
   const auto needs_all_state = [scope](const Replica* replica) {
     return scope == PrefetchScope::kAllState || (replica->IsLeader() && !replica->IsCompact());
   };
@@ -37,10 +36,14 @@ void PrefetchReplicas(const ReplicaTable& table, std::span<const SlotId> slots,
   for (const Replica* const replica : replicas) {
     if (needs_all_state(replica)) replica->PrefetchLeadership();
   }
-  if (scope != PrefetchScope::kCommit) return;
+  if (scope == PrefetchScope::kCommit) PrefetchNextCommits(replicas);
+}
+
+void PrefetchNextCommits(std::span<Replica* const> replicas) {
+  using Stage = storage::PrefetchStage;
+  if (replicas.size() < 2) return;
   for (const Replica* const replica : replicas) {
     replica->partition.Prefetch(replica->slot, Stage::kEntry);
-    if (replica->IsLeader()) PrefetchObject<Access::kWrite>(&*replica->grantees);
     if (!replica->appended_writes->IsEmpty()) {
       PrefetchBytes<Access::kWrite>(&replica->appended_writes->GetLast(),
                                     sizeof(WriteOperation) + kObserverStateBytes);

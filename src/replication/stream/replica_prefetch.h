@@ -27,15 +27,17 @@ void AnnounceReplicas(const ReplicaTable& table, std::span<const SlotId> slots,
 void PrefetchReplicas(const ReplicaTable& table, std::span<const SlotId> slots,
                       PrefetchScope scope);
 
+// Adds what PrefetchScope::kCommit has beyond kLog.
+void PrefetchNextCommits(std::span<Replica* const> replicas);
+
 // The number of replicas or writes between two checks of whether a task should yield.
 inline constexpr size_t kYieldStepSize = 16;
 
-// Calls `visit(replica)` for the replicas that are due in `sweep`, until the task should yield.
+// Calls `visit(slots)` for up to `step_size` prefetched slots at a time that are due in `sweep`,
+// until the task should yield. Requires: `step_size` <= kPrefetchBatchSize.
 template <typename Visitor>
-void ContinueSweep(const CoreServices& core, SlotSweep& sweep, Instant now, Visitor visit,
-                   PrefetchScope scope = PrefetchScope::kAllState) {
-  // A commit takes nine dependent cache misses, which a step waits for only once.
-  const size_t step_size = scope == PrefetchScope::kCommit ? kPrefetchBatchSize : kYieldStepSize;
+void ContinueSweepInSteps(const CoreServices& core, SlotSweep& sweep, Instant now, size_t step_size,
+                          PrefetchScope scope, Visitor visit) {
   do {
     std::array<SlotId, kPrefetchBatchSize> slots;
     size_t count = 0;
@@ -47,11 +49,20 @@ void ContinueSweep(const CoreServices& core, SlotSweep& sweep, Instant now, Visi
     if (count == 0) break;
     PrefetchReplicas(core.replicas, std::span(slots).first(count), scope);
     AnnounceReplicas(core.replicas, sweep.PeekDueSlots(step_size), scope);
-    for (const SlotId slot : std::span(slots).first(count)) {
-      if (Replica* const replica = core.replicas.FindReplica(slot)) visit(*replica);
-    }
+    visit(std::span(slots).first(count));
   } while (sweep.IsInProgress() && !core.host.ShouldYield());
   sweep.RequestPoll();
+}
+
+// Calls `visit(replica)` for the replicas that are due in `sweep`, until the task should yield.
+template <typename Visitor>
+void ContinueSweep(const CoreServices& core, SlotSweep& sweep, Instant now, Visitor visit) {
+  const auto visit_slots = [&](std::span<const SlotId> slots) {
+    for (const SlotId slot : slots) {
+      if (Replica* const replica = core.replicas.FindReplica(slot)) visit(*replica);
+    }
+  };
+  ContinueSweepInSteps(core, sweep, now, kYieldStepSize, PrefetchScope::kAllState, visit_slots);
 }
 
 }  // namespace slotkv::replication

@@ -92,6 +92,7 @@ void WriteAdmission::ContinueBlock(Instant now) {
       slots[count] = group.slot;
       last_writes[count] = &group.writes.GetLast();
       PrefetchObject<Access::kWrite>(last_writes[count]);
+      if (group.write_count > 1) PrefetchObject<Access::kWrite>(&group.writes.GetFirst());
       read_gate_.PrefetchRoute(group.slot);
       log_sender_.PrefetchAppend(group.slot);
     }
