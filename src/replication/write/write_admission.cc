@@ -101,6 +101,7 @@ void WriteAdmission::ContinueBlock(Instant now) {
       PrefetchLine(write->mutations.data());
       if (write->time_to_live_ms != 0) core_.clocks.PrefetchClock(write->slot);
     }
+    evaluator_.PrefetchValues(std::span(last_writes).first(count));
     due_group_count_ -= count;
     for (size_t index = 0; index < count; ++index) {
       if (index + kValuePrefetchDistance < count) {

@@ -1,6 +1,9 @@
 #include "replication/write/write_evaluator.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include "base/instrumentation.h"
+#include "base/prefetch.h"
 #include "protocol/row/row_arithmetic.h"
 
 namespace slotkv::replication {
@@ -27,6 +30,20 @@ bool IsMet(ExpiryCondition condition, uint64_t old_time_ms, uint64_t new_time_ms
 }
 
 }  // namespace
+
+void WriteEvaluator::PrefetchValues(std::span<const WriteOperation* const> writes) const {
+  absl::InlinedVector<storage::Lookup, kPrefetchBatchSize> lookups;
+  for (const WriteOperation* const write : writes) {
+    if (!write->HasOperator()) continue;
+    ByteReader reader(write->mutations);
+    lookups.push_back({.key = protocol::ReadMutation(reader).key, .slot = write->slot});
+  }
+  if (lookups.size() < 2) return;
+  core_.options.index->LookUp(lookups);
+  for (const storage::Lookup& lookup : lookups) {
+    PrefetchBuffer(lookup.value.data(), lookup.value.size());
+  }
+}
 
 WriteEvaluator::Result WriteEvaluator::Evaluate(Replica& replica, WriteOperation& operation,
                                                 const protocol::TableView& tables,

@@ -3,6 +3,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -31,6 +32,8 @@ class WriteEvaluator {
   WriteEvaluator(const CoreServices& core, const ValueLoader& loader)
       : core_(core), loader_(loader) {}
 
+  // Loads the index entries and cached values that up to kPrefetchBatchSize `writes` will read.
+  void PrefetchValues(std::span<const WriteOperation* const> writes) const;
   // `confirm_clock` returns whether the clock is confirmed, and otherwise requests that.
   // Requires: `replica` is serving. For an update, `tables` serves the row, and `expiry_stamp` is
   // set if its table has a time to live.
