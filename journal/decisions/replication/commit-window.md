@@ -33,6 +33,8 @@ for a confirmation at 22.5 ms, starts only when it is sent. Also, the puts of a 
 Followers have windows of their own, or a core would sync once for each of its leaders. A write therefore waits for up to two. Aligning all
 windows by the wall clock would save the second, but every core of the cluster would then commit at the same moment. It was not built.
 
+A busy core also makes other writes wait, and has a larger limit: [batched-update-cost.md](batched-update-cost.md).
+
 ## Results
 
 `python3 -m benchmarks metric commit_window --trial-seconds 0.7` on an idle 32-vCPU VM, with three alternating runs. "Before" is ae7cd616.
