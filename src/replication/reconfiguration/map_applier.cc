@@ -96,7 +96,7 @@ void MapApplier::BeginNextMap() {
   previous_map_ = cluster_.ReplaceMap(std::move(next_map_), core_.options.node);
   is_applying_ = true;
   run_end_ = 0;
-  next_slot_ = 0;
+  next_slot_ = range_index_ = previous_range_index_ = 0;
   core_.poll_timer.ResumeInputAtPoll();
   core_.poll_timer.RequestPoll(Instant::min());
 
@@ -114,16 +114,17 @@ void MapApplier::BeginNextMap() {
 
 void MapApplier::BeginNextRun() {
   run_end_ = kSlotCount;
-  const auto intersect_range = [this](const protocol::SlotMap& map) -> const SlotAssignment& {
-    const auto range =
-        std::ranges::lower_bound(map.ranges, next_slot_, {}, &protocol::SlotRange::last);
-    run_end_ = std::min(run_end_, range->last + size_t{1});
-    return range->assignment;
+  const auto intersect_range = [this](const protocol::SlotMap& map,
+                                      size_t& index) -> const SlotAssignment& {
+    while (map.ranges[index].last < next_slot_) ++index;
+    run_end_ = std::min(run_end_, map.ranges[index].last + size_t{1});
+    return map.ranges[index].assignment;
   };
-  const SlotAssignment& assignment = intersect_range(core_.cluster.GetMap());
-  const bool is_unchanged = previous_map_ == nullptr
-                                ? assignment == SlotAssignment{}
-                                : assignment == intersect_range(*previous_map_);
+  const SlotAssignment& assignment = intersect_range(core_.cluster.GetMap(), range_index_);
+  const bool is_unchanged =
+      previous_map_ == nullptr
+          ? assignment == SlotAssignment{}
+          : assignment == intersect_range(*previous_map_, previous_range_index_);
   if (is_unchanged && std::ranges::none_of(changed_nodes_, [&](NodeId node) {
         return assignment.NamesNode(node);
       })) {

@@ -72,6 +72,9 @@ class MapApplier {
   std::vector<NodeId> changed_nodes_;
   size_t next_slot_ = 0;
   size_t run_end_ = 0;
+  // Of the ranges that contain the run, in the current map and in `previous_map_`.
+  size_t range_index_ = 0;
+  size_t previous_range_index_ = 0;
 };
 
 }  // namespace slotkv::replication
