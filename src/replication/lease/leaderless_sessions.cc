@@ -20,6 +20,16 @@ constexpr Duration kExchangeInterval = 500us;
 constexpr Duration kReplyTimeout = 500ms;
 constexpr size_t kMaxRequestBytes = 256 * sizeof(FollowerLog);
 
+// If so, `requester` ends its grant before it commits anything, and the next seal needs its answer
+// or that of `responder`. A revocation would only hold its reads until it has this map too.
+bool IsLedByRequester(const protocol::SlotAssignment& assignment, Member requester,
+                      Member responder) {
+  return !assignment.pending && assignment.recovery_sources.empty() &&
+         assignment.active.HasVoter(responder) &&
+         (assignment.active.GetLeader() == requester ||
+          SLOTKV_PLANTED_BUG("responder_ignores_own_activation"));
+}
+
 }  // namespace
 
 void LeaderlessSessions::SuspectLeader(SlotId slot) {
@@ -102,6 +112,7 @@ void LeaderlessSessions::ApplyAssignment(SlotId slot, const protocol::SlotAssign
   }
   for (auto& [key, session] : responder_sessions_) {
     if (!session.is_active || !session.slots[slot] || session.group == group ||
+        IsLedByRequester(assignment, session.group.partner, core_.cluster.GetSelf()) ||
         SLOTKV_PLANTED_BUG("responder_ignores_map")) {
       continue;
     }

@@ -196,6 +196,19 @@ TEST_F(LeaderlessReadTest, ReadsContinueUntilTheSuccessorIsActivated) {
   EXPECT_EQ(ReadWithoutLeader(2, "k"), "unavailable");
 }
 
+TEST_F(LeaderlessReadTest, SuccessorReadsUntilItLearnsOfItsActivationOrIsReplaced) {
+  CommitWithoutLeader();
+  WithholdMessages(nullptr);
+  Propose({1, 2});
+  RunFor(kLeaseDuration + milliseconds(100));
+  WithholdMaps(1);
+  ASSERT_TRUE(Activate());
+  EXPECT_EQ(ReadWithoutLeader(1, "k"), "v2");
+  Propose({2, 3});
+  RunFor(milliseconds(1));
+  EXPECT_EQ(ReadWithoutLeader(1, "k"), "unavailable");
+}
+
 TEST_F(LeaderlessReadTest, PendingEpochOfAnotherLeaderEndsTheGrant) {
   CommitWithoutLeader();
   Propose({3, 1, 2});
