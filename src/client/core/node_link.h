@@ -125,6 +125,7 @@ class NodeLink final : private ConnectionHandler {
   bool HasFailed() const { return failure_count_ > 0; }
   // Returns whether the node has owed a reply, and sent nothing, since before `time`.
   bool IsSilentSince(Instant time) const { return IsAwaitingReply() && progress_time_ < time; }
+  Instant GetProgressTime() const { return progress_time_; }
   // Returns since when the node has owed the reply to a get or a handshake, or Instant::max().
   Instant GetOldestGetTime() const {
     return connection_ != nullptr && !is_established_ ? progress_time_

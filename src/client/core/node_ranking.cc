@@ -17,6 +17,9 @@ constexpr float kToleratedMedianFactor = 3;
 constexpr std::chrono::duration<float> kScoreHalfLife{1.5};
 constexpr Duration kDecayInterval = std::chrono::milliseconds(50);
 constexpr int kStallDelayFactor = 4;
+// A healthy node that has more load than the others is often slightly late. That is not scored.
+constexpr int kScoredDelayFactor = 2;
+constexpr Duration kMinScoredDuration = std::chrono::microseconds(400);
 
 }  // namespace
 
@@ -37,9 +40,9 @@ void NodeRanking::RecordLateNode(NodeId node, Instant send_time, Duration delay)
   if (link == nullptr) return;
   NodeState& state = states_[node];
   if (send_time <= state.late_send_time || link->GetOldestGetTime() > send_time) return;
-  if (state.late_send_time == Instant::min()) ++state.score;
   state.late_send_time = send_time;
-  state.stall_duration = std::max(kStallDelayFactor * delay, kMinStallDuration);
+  state.oldest_send_time = link->GetOldestGetTime();
+  state.hedge_delay = delay;
   WatchNode(node);
 }
 
@@ -75,12 +78,20 @@ void NodeRanking::DecayScores(Instant now) {
 Rank NodeRanking::UpdateLateness(NodeState& state, const NodeLink& link, Instant poll_time) {
   if (state.late_send_time == Instant::min()) return Rank::kPrompt;
   const Instant send_time = link.GetOldestGetTime();
-  if (send_time > state.late_send_time) {
+  const bool has_replied = send_time > state.late_send_time;
+  // A hedge may have finished the call, after which nothing observed the node until its reply.
+  const Duration wait =
+      has_replied ? link.GetProgressTime() - state.oldest_send_time : poll_time - send_time;
+  if (wait >= std::max(kScoredDelayFactor * state.hedge_delay, kMinScoredDuration) &&
+      !std::exchange(state.is_scored, true)) {
+    ++state.score;
+  }
+  if (has_replied) {
     state.late_send_time = Instant::min();
-    state.has_stalled = false;
+    state.is_scored = state.has_stalled = false;
     return Rank::kPrompt;
   }
-  if (poll_time < send_time + state.stall_duration) return Rank::kLate;
+  if (wait < std::max(kStallDelayFactor * state.hedge_delay, kMinStallDuration)) return Rank::kLate;
   if (!std::exchange(state.has_stalled, true)) state.score += kStallScore;
   return link.IsSilentSince(poll_time - kMinSilenceDuration) ? Rank::kSilent : Rank::kStalled;
 }

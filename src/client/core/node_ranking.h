@@ -2,7 +2,7 @@
 // (journal/decisions/client/hedging.md).
 //
 // A node that owes a late reply gets no more reads until it has sent it, which bounds its backlog.
-// Each such event also raises its *score*, which decays. A node whose score is far above the median
+// A long delay also raises its *score*, which decays. A node whose score is far above the median
 // loses a growing share of the calls, and regains it as the score decays. Only the ranks of a key's
 // replicas are compared, so nothing moves if all nodes are equally late.
 #pragma once
@@ -64,11 +64,13 @@ class NodeRanking {
 
   struct NodeState {
     Instant late_send_time = Instant::min();  // Instant::min() unless it owes a late reply.
-    Duration stall_duration{};
+    Instant oldest_send_time;                 // Of the gets that it owed then.
+    Duration hedge_delay{};
     Instant silence_time = Instant::max();
     Instant refusal_end = Instant::min();
     float score = 0;
-    bool has_stalled = false;  // Since it became late.
+    bool is_scored = false;    // Since it became late.
+    bool has_stalled = false;  // The same.
     bool is_watched = false;
   };
 

@@ -412,6 +412,10 @@ TEST_F(HedgeTest, SlowNodeLosesItsReadsAndRegainsThemGradually) {
               testing::AllOf(testing::Gt(200), testing::Lt(800)));
 }
 
+TEST_F(HedgeTest, SlightlyLateNodeKeepsItsReads) {
+  EXPECT_THAT(RunBatches(1000, {microseconds(350)}).message_counts, testing::Each(1000));
+}
+
 TEST_F(HedgeTest, OneStallCostsANodeNoLaterRead) {
   RunBatches(1, {milliseconds(100)});
   RunBatches(100, {});
