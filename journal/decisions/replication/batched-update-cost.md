@@ -41,7 +41,7 @@ An entry visits its slot five times on the leader and four times on a follower, 
 | **Prefetch for stores to queues, the request table and the index entry; reuse `WriteChain`s; compute a slot state's address** | Chosen: 0.8 us together. By instruction in busy profiles, the table of positions took 345 ns and now none, a stall in `ApplyRecord()` 163 and now under 20, and the owner's accesses to chains 257 and now under 60. |
 | **Prefetch the index only for slots that commit** | Chosen. With read leases a leader is visited up to four times per commit. Its gain was not measured, because the runs below had no leases. |
 | Compile without 16-byte copies of structs, to avoid failed store forwarding | No gain. The stalls were waits for earlier stores that missed, which prefetching removes. |
-| Link-time optimization | 0.4 us. See below. |
+| Link-time optimization | 0.4 us, and 4 to 5% of the whole job, with overlapping ranges. Not enabled: its cost in build time is unknown, and most tests do not run that build. |
 | Followers sync at the end of each leader's window | Update p99 of 9 ms instead of 11, but 13 syncs per 1,000 updates instead of 7 |
 | Stream blocks of 24 KiB, reads of 128 KiB and commits of 500 KiB; a window of 8 ms; tasks of 60 us | No gain resolved, in three trials each |
 | A write window of 2 MiB | Not kept, and not measured by itself. By calculation, 1 MiB suffices for 1.4 M lookups/s per core at a mean latency of 9 ms. |
@@ -76,7 +76,11 @@ A faster idle VM switched it on and off in one running cluster with 1.5 M keys, 
 
 A limit of 512 KiB cost 14.6 to 14.7 us in its three trials, like an unlimited window, and shortens the window at high rates. So it became the default.
 
-On that VM, over half of the trials had an update p99 of 40 to 1,400 ms in every variant. The nodes wrote about 0.5 GB/s to one disk, and the generator replaced
+On a **busy** machine, nodes of 128 MiB took turns with the code before and after all changes. Beside the main job at 70 to 80% utilization, one synchronous writer
+made 133, 167 and 151 puts/s before, and 151, 185 and 137 after. At about 45% it made 652, 654 and 458, against 506, 722 and 431. Closed loops with four
+lookups per update made 494, 481 and 462 k updates/s, against 458, 462 and 521. So no loss was resolved for writers that wait.
+
+On the faster VM, over half of the trials had an update p99 of 40 to 1,400 ms in every variant. The nodes wrote about 0.5 GB/s to one disk, and the generator replaced
 its state file on that disk in each trial. The cause was not established here. Such a trial also overstates the cost, since it does the work of its warm-up late.
 
 ## Row updates and times to live
@@ -100,6 +104,8 @@ later ones may clean more; they were not profiled. A put with a time to live too
 
 ## What remains
 
+- The cores of a node end their windows at different times, so a request that spans two may need two replies. Ending them on one grid per node,
+  with a different phase for each node, should save a send per request and a few ms of latency. That is unmeasured.
 - The first lines of the replicas are spread over 5 MiB that all cores share. A dense array per core would take 0.5 MiB.
 - By count of the code's operations, footers, manifests and cleaning submit about twice as many I/Os as commits do, while segments have 2 to 3 MiB.
 - `SlotOrder` keeps a hash table entry for each write of a native batch.
