@@ -9,7 +9,8 @@
 
 namespace slotkv::frontend {
 
-enum class Transport : uint8_t { kUnknown, kPlaintext, kTls };
+// kTunnel is the peer port, with its security. See TunnelSession.
+enum class Transport : uint8_t { kUnknown, kPlaintext, kTls, kTunnel };
 
 // What a connection keeps when it moves to another core.
 struct ClientState {

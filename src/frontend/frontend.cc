@@ -30,7 +30,11 @@ constexpr Duration kRedirectPollInterval = std::chrono::milliseconds(5);
 class ClientPort final : public server::Frontend {
  public:
   ClientPort(const server::FrontendOptions& options, const server::FrontendContext& context)
-      : node_(options, context), loop_(context.control_loop) {}
+      : node_(options, context), loop_(context.control_loop) {
+    node_.accept_tunnel = [this](io::Socket socket) {
+      AcceptConnection(std::move(socket), Transport::kTunnel);
+    };
+  }
 
   absl::Status Listen() {
     return loop_.Listen(node_.options.listen_address,
@@ -157,7 +161,7 @@ class ClientPort final : public server::Frontend {
     return samples;
   }
 
-  void AcceptConnection(io::Socket socket) {
+  void AcceptConnection(io::Socket socket, Transport transport = Transport::kUnknown) {
     const size_t rejected_count = node_.open_rejected_count.load();
     const bool is_full = node_.CountConnections() >= node_.max_connection_count;
     // A connection that has not authenticated yields to a new one, which may be a real client's.
@@ -176,7 +180,9 @@ class ClientPort final : public server::Frontend {
          .connect_time = loop_.GetTime(),
          .is_rejected = is_rejected,
          .must_evict = evicting_core != nullptr,
-         .is_authenticated = !node_.access.RequiresPassword() && !node_.access.is_tls_required});
+         .is_authenticated = !node_.access.RequiresPassword() &&
+                             (!node_.access.is_tls_required || transport == Transport::kTunnel),
+         .transport = transport});
   }
 
   // Returns the core that has the most, or null. Ties rotate, so that cores evict in turn.

@@ -38,7 +38,7 @@ NodeState::NodeState(const server::FrontendOptions& options, const server::Front
 NodeState::~NodeState() = default;
 
 size_t NodeState::CountConnections() const {
-  size_t count = 0;
+  size_t count = tunnel_count.load();
   for (const auto& core : cores) count += core->GetConnectionCount();
   return count;
 }

@@ -104,6 +104,7 @@ struct NodeState {
   CursorTable scan_cursors;
   std::atomic<uint64_t> next_slow_request_id{0};
   std::atomic<size_t> open_rejected_count{0};  // These are not in any core's connection count.
+  std::atomic<size_t> tunnel_count{0};  // Each counts as a connection, for the one to its target.
   alignas(kCacheLineBytes) ConfirmationRequest confirmation;
 
   // Threads: the control loop.
@@ -113,6 +114,7 @@ struct NodeState {
   std::shared_ptr<const protocol::SlotMap> redirect_map;
   TopologyReplies topology;  // Of these maps; built on demand.
   PrimaryPins primary_pins{options.node};
+  Callback<void(io::Socket)> accept_tunnel;  // Admits a client that another node relays.
   uint64_t accepted_connection_count = 0;
   uint64_t rejected_connection_count = 0;
 };

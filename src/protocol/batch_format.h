@@ -10,6 +10,9 @@
 namespace slotkv::protocol {
 
 inline constexpr uint8_t kBatchMagic = 0xB5;  // Distinguishes the protocol from RESP.
+// Replaces it in the frame that opens a tunnel. The tag is the target node, and the body a
+// password.
+inline constexpr uint8_t kTunnelMagic = 0xB6;
 inline constexpr uint8_t kBatchVersion = 2;
 
 enum class FrameType : uint8_t {

@@ -1,11 +1,12 @@
 """Network faults that leave every node running and heard by some of its peers."""
 
+import os
 import time
 
 import pytest
 
 import faults
-from harness.bulk import connect_native_client
+from harness.bulk import connect_native_client, import_client_package
 from harness.programs import TIMEOUT_SECONDS, wait_until
 from network import CLIENTS, Endpoint, use_ethernet_packets
 
@@ -99,11 +100,23 @@ def test_leader_with_an_unreachable_client_port_is_not_healthy(partitionable_exp
     cluster.run_cli("cluster", "wait-healthy")
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError,
-                   reason="no node notices that clients cannot reach a leader")
-def test_slots_fail_over_from_an_unreachable_client_port(partitionable_experiment):
+@pytest.mark.parametrize("has_tls", [False, True])
+def test_client_reaches_a_leader_without_its_client_port(partitionable_experiment, has_tls):
     experiment = partitionable_experiment
-    experiment.start_cluster(3, ["spin-interval=0"], cores=1)
-    key = experiment.cluster.list_keys_of_leader(2, 1)[0]
-    with cut_client_port(experiment, 2), connect_native_client(experiment.cluster) as client:
-        client.put(key, b"hello", timeout=5)
+    cluster = experiment.cluster
+    slotkv = import_client_package()
+    options = {"password": "", "timeout": TIMEOUT_SECONDS}
+    if has_tls:
+        ca_path = cluster.directory / "tls" / "ca.pem"
+        cluster.programs.environment |= {
+            "SLOTKV_PASSWORD": "password",
+            "SLOTKV_PEER_SECRET": "secret",
+            "SLOTKV_TLS_CA_FILE": str(ca_path),
+        }
+        options |= {"password": "password", "tls": slotkv.TlsOptions(ca_file=ca_path)}
+    experiment.start_cluster(3, ["spin-interval=0"], cores=1, tls=has_tls)
+    keys = cluster.list_keys_of_leader(2, 20, **cluster.get_client_options())
+    values = {key: os.urandom(300_000) for key in keys}
+    with cut_client_port(experiment, 2), slotkv.Client(cluster.get_address(0), **options) as client:
+        client.put_many(values)
+        assert client.get_many(list(values)) == list(values.values())

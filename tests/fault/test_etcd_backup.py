@@ -73,6 +73,21 @@ def test_slots_fail_over_from_two_nodes_that_die_in_an_outage_of_etcd(cluster, e
     assert cluster.run_cli("get", key).stdout == b"new"
 
 
+@pytest.mark.parametrize("is_controller", [False, True])
+def test_node_that_is_killed_in_a_pause_of_etcd_rejoins(experiment, is_controller):
+    cluster = experiment.cluster
+    experiment.start_small_cluster(3, "spin-interval=0")
+    node = (experiment.get_status(0)["controller"] + (0 if is_controller else 1)) % 3
+    key = cluster.list_keys_of_leader(node, 1)[0].decode()
+    cluster.run_cli("put", key, "hello")
+    with experiment.pause_processes(*experiment.list_etcd_indexes()):
+        cluster.kill_processes(node)
+        time.sleep(GAP_SECONDS)
+    experiment.start_node(node)
+    experiment.wait_until_settled()
+    assert cluster.run_cli("get", key).stdout == b"hello"
+
+
 def test_every_slot_fails_over_from_the_controllers_rack_of_three(cluster):
     cluster.create(nodes=9, racks=3, cores=1, memory="128MiB", disk="256MiB")
     rack = cluster.get_cluster_status()["controller"] % 3

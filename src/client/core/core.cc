@@ -192,6 +192,17 @@ void Core::OnRoutingTable(protocol::RoutingTable table) {
   if (received_table_) ScheduleTimer(Instant::min());
 }
 
+const NodeLink* Core::DrawRelay(const NodeLink& target) {
+  if (cluster_.FindLink(target.GetNode()) != &target) return nullptr;
+  const Instant now = context_.environment.GetTime();
+  const size_t first_index = random_.DrawNonZero() % cluster_.links.size();
+  for (size_t offset = 0; offset < cluster_.links.size(); ++offset) {
+    const NodeLink* const link = cluster_.links[(first_index + offset) % cluster_.links.size()];
+    if (link != nullptr && link != &target && link->CanRelay(now)) return link;
+  }
+  return nullptr;
+}
+
 bool Core::IsReplica(const NodeLink& link, SlotId slot) const {
   return std::ranges::any_of(cluster_.slots[slot].replicas,
                              [&](NodeId node) { return cluster_.FindLink(node) == &link; });

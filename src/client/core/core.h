@@ -82,6 +82,7 @@ class Core final : private LinkObserver {
   }
   void OnHotSlot(SlotId slot) override { read_router_.RecordHotSlot(slot); }
   void OnRoutingTable(protocol::RoutingTable table) override;
+  const NodeLink* DrawRelay(const NodeLink& target) override;
   void OnLinkChanged(const NodeLink& link) override { ranking_.WatchNode(link.GetNode()); }
 
   bool IsReplica(const NodeLink& link, SlotId slot) const;

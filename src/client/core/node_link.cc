@@ -109,6 +109,10 @@ void NodeLink::PrefetchLinks(std::span<NodeLink* const> links) {
 
 void NodeLink::Send(Instant now) {
   if (!HasUnsentRequests()) return;
+  if (tunnel_.UsesTunnel() && is_established_ &&
+      tunnel_.ProbeAddress(context_.environment, address_, now)) {
+    Close();
+  }
   if (HasFailed()) ScheduleTimer(now);
   if (!IsAwaitingReply()) {
     progress_time_ = now;
@@ -116,10 +120,7 @@ void NodeLink::Send(Instant now) {
   }
   if (connection_ == nullptr) {
     if (now < reconnect_time_) return;
-    connection_ = context_.environment.Connect(address_, *this);
-    ++context_.connecting_link_count;
-    context_.environment.RefreshPassword(context_.password);
-    QueueControlFrame({.type = FrameType::kHello}, context_.password);
+    Connect(now);
   }
   if (is_established_) {
     if (routes_request_ && !is_awaiting_routes_) {
@@ -133,6 +134,19 @@ void NodeLink::Send(Instant now) {
     }
   }
   connection_->Flush();
+}
+
+void NodeLink::Connect(Instant now) {
+  const NodeLink* const relay =
+      tunnel_.ShouldUseTunnel(now) ? context_.observer.DrawRelay(*this) : nullptr;
+  tunnel_.RecordAttempt(/*uses_tunnel=*/relay != nullptr, now);
+  connection_ = context_.environment.Connect(relay != nullptr ? relay->address_ : address_, *this);
+  ++context_.connecting_link_count;
+  context_.environment.RefreshPassword(context_.password);
+  if (relay != nullptr) {
+    QueueControlFrame({.magic = protocol::kTunnelMagic, .tag = node_}, context_.password);
+  }
+  QueueControlFrame({.type = FrameType::kHello}, context_.password);
 }
 
 void NodeLink::HandleTimers(Instant now) {
@@ -164,6 +178,7 @@ void NodeLink::HandleTimers(Instant now) {
 void NodeLink::Close() {
   if (connection_ != nullptr && !is_established_) --context_.connecting_link_count;
   connection_.reset();
+  tunnel_.RecordClose();
   clock_.DiscardSamples();
   is_established_ = false;
   is_follower_ready_ = false;
@@ -235,6 +250,7 @@ void NodeLink::QueueRequestFrame(const Request& request, Instant now) {
 
 size_t NodeLink::OnReceive(std::string_view input) {
   progress_time_ = std::max(progress_time_, context_.environment.GetPollTime());
+  if (!is_established_) tunnel_.RecordAnswer();
   std::string_view rest = input;
   while (!rest.empty()) {
     if (static_cast<uint8_t>(rest.front()) != protocol::kBatchMagic) {
@@ -538,8 +554,9 @@ void NodeLink::FinishItem(Call& call, ItemIndex index, Status status) {
 }
 
 void NodeLink::Fail(std::string problem) {
+  // The failure of the direct attempt says more than that of a tunnel that did not open.
+  if (is_established_ || !tunnel_.UsesTunnel()) problem_ = std::move(problem);
   Close();
-  problem_ = std::move(problem);
   is_of_other_cluster_ = false;
   reconnect_time_ = context_.environment.GetTime() +
                     context_.random.DrawBackoff(failure_count_++, kMaxReconnectDelay);
@@ -548,7 +565,9 @@ void NodeLink::Fail(std::string problem) {
 }
 
 void NodeLink::Reject(Status status, std::string problem) {
+  const bool may_concern_relay = tunnel_.UsesTunnel() && !is_established_;
   Fail(std::move(problem));
+  if (may_concern_relay) return;
   is_rejected_ = true;
   requests_.RemoveItems([&](Call& call, ItemIndex index) {
     if (context_.observer.IsLeader(*this, call.GetSlot(index))) {

@@ -7,6 +7,7 @@
 #include "client/core/call.h"
 #include "client/core/environment.h"
 #include "client/core/request_table.h"
+#include "client/core/tunnel_policy.h"
 #include "protocol/batch_format.h"
 #include "protocol/routing_table.h"
 
@@ -35,6 +36,8 @@ class LinkObserver {
   virtual void OnRoutingTable(protocol::RoutingTable table) = 0;
   // The link has failed, or has learned how its node serves as a follower.
   virtual void OnLinkChanged(const NodeLink& link) = 0;
+  // Returns a link for which CanRelay() holds, or null.
+  virtual const NodeLink* DrawRelay(const NodeLink& target) = 0;
 };
 
 struct LinkTimer {
@@ -140,6 +143,10 @@ class NodeLink final : private ConnectionHandler {
   // Returns whether the last failure was a handshake with a node of another cluster.
   bool IsOfOtherCluster() const { return is_of_other_cluster_; }
   bool IsEstablished() const { return is_established_; }
+  // Returns whether the node's client port has no known problem.
+  bool CanRelay(Instant now) const {
+    return !HasFailed() && !tunnel_.UsesTunnel() && !IsSilentSince(now - kProbeDelay);
+  }
   // Returns why the node has not provided a routing table.
   std::string DescribeProblem() const;
 
@@ -151,6 +158,7 @@ class NodeLink final : private ConnectionHandler {
   size_t OnReceive(std::string_view input) override;
   void OnClose(std::string_view reason) override;
   void OnRefusal(std::string_view reason) override {
+    tunnel_.RecordAnswer();
     Reject(Status::kUnauthenticated, std::string(reason));
   }
 
@@ -164,6 +172,7 @@ class NodeLink final : private ConnectionHandler {
   }
   bool HasUnsentRequests() const { return routes_request_ || requests_.HasQueuedRequests(); }
 
+  void Connect(Instant now);
   void QueueControlFrame(protocol::FrameHeader header, std::string_view body);
   void QueueRequestFrame(const Request& request, Instant now);
 
@@ -207,6 +216,7 @@ class NodeLink final : private ConnectionHandler {
   bool uses_clock_claims_ = false;
   Instant progress_time_;  // When input last arrived, or the wait for a reply began.
 
+  TunnelPolicy tunnel_;
   Duration slow_link_timeout_ = kSilenceTimeout;
   Instant slow_link_end_ = Instant::min();
 

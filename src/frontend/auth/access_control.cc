@@ -136,7 +136,7 @@ bool AccessControl::EvictUnauthenticatedConnection() {
 }
 
 void AccessControl::CountTransport(Transport transport, int change) {
-  if (transport == Transport::kUnknown) return;
+  if (transport == Transport::kUnknown || transport == Transport::kTunnel) return;
   Counter& counter = transport == Transport::kTls ? stats_.tls_connection_count
                                                   : stats_.plaintext_connection_count;
   counter.Set(counter.Get() + change);

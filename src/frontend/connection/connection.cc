@@ -128,7 +128,11 @@ size_t Connection::OnReceive(std::string_view input) {
     has_recent_input_ = true;
     return input.size();
   }
-  if (session_ == nullptr && !StartSession(input.front())) return IsOpen() ? 0 : input.size();
+  if (session_ == nullptr) {
+    if (client_.is_peer && input.starts_with(AsBytes(protocol::kTunnelMagic)))
+      return AcceptTunnel();
+    if (!StartSession(input.front())) return IsOpen() ? 0 : input.size();
+  }
   if (!core_.GetBalancer().IsCurrent(load_) && MoveIfUnbalanced(input.size())) return 0;
   flow_.BeginSlice();
   size_t consumed_bytes = 0;
@@ -147,6 +151,7 @@ size_t Connection::OnReceive(std::string_view input) {
 
 void Connection::OnOutputDrained() {
   shedder_.OnOutputDrained();
+  if (session_ != nullptr) session_->OnRepliesSent();
   flow_.OnOutputDrained();
   if (has_input_ended_ || shedder_.HasRefusals()) Advance();
 }

@@ -96,6 +96,8 @@ class Connection final : public RequestContext, private io::StreamHandler {
   // Returns false if the connection starts TLS or closes instead.
   bool StartSession(char first_byte);
   void StartTls();
+  // Passes this connection of a peer to NodeState::accept_tunnel. Returns the bytes consumed.
+  size_t AcceptTunnel();
 
   size_t ProcessInput(std::string_view input);
   // Finds memory for the incomplete request `input`, or refuses it. Returns the bytes consumed.

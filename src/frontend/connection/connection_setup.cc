@@ -3,13 +3,16 @@
 #include "frontend/connection/connection.h"
 #include "frontend/core.h"
 #include "frontend/forwarding/forwarded_session.h"
+#include "frontend/forwarding/tunnel_session.h"
 #include "frontend/resp/resp_session.h"
 #include "tls/record_layer.h"
 
 namespace slotkv::frontend {
 
 bool Connection::StartSession(char first_byte) {
-  const bool is_batch = static_cast<uint8_t>(first_byte) == protocol::kBatchMagic;
+  // RESP's resend guard relies on the acknowledgements of TCP, which end at the relay of a tunnel.
+  const bool is_batch = static_cast<uint8_t>(first_byte) == protocol::kBatchMagic ||
+                        client_.transport == Transport::kTunnel;
   if (client_.is_peer && !is_batch) {
     session_ = std::make_unique<ForwardedSession>(*this);
     order_.EnableFences();
@@ -33,6 +36,8 @@ bool Connection::StartSession(char first_byte) {
   if (is_batch) {
     session_ = std::make_unique<BatchSession>(*this);
     order_.EnableFences();
+  } else if (static_cast<uint8_t>(first_byte) == protocol::kTunnelMagic) {
+    session_ = std::make_unique<TunnelSession>(*this);
   } else {
     session_ = std::make_unique<RespSession>(*this);
   }
@@ -43,6 +48,18 @@ bool Connection::StartSession(char first_byte) {
   session_->RefuseRequest(*refusal);
   CloseAfterReplies();
   return false;
+}
+
+size_t Connection::AcceptTunnel() {
+  state_ = State::kMoving;
+  stream_->Detach([this](io::Socket socket) {
+    core_.GetLoop().Post(kControlLoop,
+                         [&node = core_.GetNode(), socket = std::move(socket)]() mutable {
+                           node.accept_tunnel(std::move(socket));
+                         });
+    ScheduleClose();
+  });
+  return sizeof(protocol::kTunnelMagic);
 }
 
 void Connection::StartTls() {

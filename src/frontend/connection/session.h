@@ -46,6 +46,8 @@ class Session {
                              bool /*may_close*/) {}
   // Writes the results that were waiting to share a frame.
   virtual void FlushResults() {}
+  // The kernel has taken all output.
+  virtual void OnRepliesSent() {}
   // Releases the operations that are done, without replies. No other call follows.
   virtual void DiscardResults() = 0;
 };

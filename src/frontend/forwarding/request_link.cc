@@ -16,6 +16,17 @@ constexpr size_t kReceiveBytes = 32 * kKiB;  // Keeps the task that handles repl
 
 }  // namespace
 
+std::unique_ptr<io::PendingDial> DialNode(Core& core, NodeId node,
+                                          io::RequestChannel::DialCallback on_done) {
+  const protocol::NodeInfo* const info = core.GetMap().FindNode(node);
+  const NodeState& self = core.GetNode();
+  if (info == nullptr || self.context.request_channels.empty()) return nullptr;
+  const LoopIndex loop = core.GetLoop().GetIndex();
+  const auto target_loop = static_cast<LoopIndex>((loop + self.options.node) % info->core_count);
+  return self.context.request_channels[loop]->DialPeer({node, target_loop}, info->peer_address,
+                                                       std::move(on_done));
+}
+
 RequestLink::RequestLink(Core& core, NodeId node)
     : core_(core),
       node_(node),
@@ -31,14 +42,8 @@ bool RequestLink::IsNodeDown() const {
 }
 
 void RequestLink::StartDial() {
-  const protocol::NodeInfo* const info = core_.GetMap().FindNode(node_);
-  const NodeState& node = core_.GetNode();
-  if (info == nullptr || node.context.request_channels.empty()) return;
-  const LoopIndex loop = core_.GetLoop().GetIndex();
-  const auto target_loop = static_cast<LoopIndex>((loop + node.options.node) % info->core_count);
-  dial_ = node.context.request_channels[loop]->DialPeer(
-      {node_, target_loop}, info->peer_address,
-      [this](absl::StatusOr<io::Socket> socket) { OnDialDone(std::move(socket)); });
+  dial_ = DialNode(core_, node_,
+                   [this](absl::StatusOr<io::Socket> socket) { OnDialDone(std::move(socket)); });
 }
 
 void RequestLink::FailLink(bool was_silent) {

@@ -10,6 +10,11 @@ namespace slotkv::frontend {
 
 class Core;
 
+// Connects to the peer port of `node`. Returns null, and never calls `on_done`, if the map of
+// `core` lacks that node or this one has not registered.
+std::unique_ptr<io::PendingDial> DialNode(Core& core, NodeId node,
+                                          io::RequestChannel::DialCallback on_done);
+
 // The lifetime of a connection over which the RESP clients of a core reach another node. It is
 // dialed on demand, and closed when it is silent or idle. A subclass has the protocol.
 // Threads: its core.

@@ -75,7 +75,7 @@ endforeach()
 slotkv_add_directed_bug_test(evict_recent_writer stalled_writer .)
 
 # Random runs never select these faults.
-foreach(fault none lost_reply stalled_writer
+foreach(fault none lost_reply stalled_writer blocked_client_port
               etcd_fork etcd_outage_during_move forced_recovery power_loss_with_empty_disk)
   add_test(NAME ClusterSimulation.PassesSeedsWithFault/${fault}
            COMMAND slotkv-simulate --seed-count 250 --fault ${fault} --workers 1)

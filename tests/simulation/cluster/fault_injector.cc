@@ -27,6 +27,7 @@ std::span<const FaultInjector::FaultType> FaultInjector::GetFaultTypes() {
       {"network_split", kSevere, &Self::SplitNetwork},
       {"connection_reset", kTolerable, &Self::ResetConnections},
       {"black_hole", kTolerable, &Self::BlackHoleConnections},
+      {"blocked_client_port", kTolerable, &Self::BlockClientPort},
       {"lossy_machine", kTolerable, &Self::DegradeMachineLink},
       {"lossy_network", kSevere, &Self::DegradeNetwork},
       {"machine_message_faults", kTolerable, &Self::DisturbMachineMessages},
@@ -96,6 +97,7 @@ FaultInjector::FaultInjector(RunContext& context, Cluster& cluster, std::string_
           type.inject == &FaultInjector::FreezeMachinesAndCrash ||
           type.inject == &FaultInjector::FreezeMachineBrieflyAndCrash ||
           type.inject == &FaultInjector::RebootAllNodes ||
+          type.inject == &FaultInjector::BlockClientPort ||
           type.inject == &FaultInjector::StopEtcdDuringMove) {
         continue;
       }
@@ -173,6 +175,7 @@ Duration FaultInjector::DrawFaultDuration(const FaultType& type) {
     return random_.DrawDuration({seconds(5), seconds(20)});
   }
   if (type.inject == &FaultInjector::StopEtcdDuringMove) return seconds(10);
+  if (type.inject == &FaultInjector::BlockClientPort) return seconds(6);
   if (random_.DrawBool(context_.scenario.must_stay_available ? 0.3 : 0.01)) {
     return random_.DrawDuration({seconds(15), seconds(25)});
   }
@@ -560,6 +563,15 @@ void FaultInjector::ForkEtcd(const Fault& /*fault*/) {
   const Instant now = context_.world.GetTime();
   context_.expiry_tolerance.RecordFault(now, fork_end_time_ - now,
                                         /*max_lost_time=*/fork_end_time_ - now);
+}
+
+void FaultInjector::BlockClientPort(const Fault& fault) {
+  Network& network = context_.world.GetNetwork();
+  network.SetPortBlocked(fault.machine, kClientPort, true);
+  network.ResetConnections(fault.machine);
+  context_.world.Schedule(fault.duration, [&network, &machine = fault.machine] {
+    network.SetPortBlocked(machine, kClientPort, false);
+  });
 }
 
 void FaultInjector::StallDisk(const Fault& fault) { fault.machine.GetDisk().Stall(fault.duration); }

@@ -101,6 +101,7 @@ class FaultInjector {
   void FillEtcd(const Fault& fault);
   void LoseEtcdData(const Fault& fault);
   void ForkEtcd(const Fault& fault);
+  void BlockClientPort(const Fault& fault);
   void StallDisk(const Fault& fault);
   void SlowDisk(const Fault& fault);
   void ThrottleDisk(const Fault& fault);

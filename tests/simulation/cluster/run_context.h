@@ -32,9 +32,11 @@ struct RunContext {
   std::string failure;
 };
 
+inline constexpr uint16_t kClientPort = 7000;
+
 inline std::string GetNodeName(NodeId node) { return fmt::format("node{}", node); }
 inline std::string GetClientAddress(const std::string& machine_name) {
-  return machine_name + ":7000";
+  return fmt::format("{}:{}", machine_name, kClientPort);
 }
 
 }  // namespace slotkv::simulation

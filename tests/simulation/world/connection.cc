@@ -125,7 +125,8 @@ void Endpoint::HandleSegment(const Segment& segment) {
     has_input_ended_ = true;
   } else if (segment.kind == SegmentKind::kAccept) {
     is_established_ = true;
-  } else {
+  } else if (!connection_.network_.blocked_ports_.contains(
+                 {machine_.GetIndex(), connection_.port_})) {
     is_established_ = connection_.Accept();
     Transmit(is_established_ ? SegmentKind::kAccept : SegmentKind::kReset);
   }

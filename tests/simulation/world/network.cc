@@ -31,6 +31,14 @@ bool Network::IsReachable(const Machine& source, const Machine& destination) con
          !blocked_routes_.contains({source.GetIndex(), destination.GetIndex()});
 }
 
+void Network::SetPortBlocked(const Machine& machine, uint16_t port, bool is_blocked) {
+  if (is_blocked) {
+    blocked_ports_.emplace(machine.GetIndex(), port);
+  } else {
+    blocked_ports_.erase({machine.GetIndex(), port});
+  }
+}
+
 void Network::ResetConnections(const Machine& machine, double probability) {
   for (Connection* connection : SelectConnections(machine, probability)) connection->Reset();
 }

@@ -47,6 +47,9 @@ class Network {
   void HealAll() { blocked_routes_.clear(); }
   bool IsReachable(const Machine& source, const Machine& destination) const;
 
+  // While it is blocked, new connections to `port` of `machine` get no answer.
+  void SetPortBlocked(const Machine& machine, uint16_t port, bool is_blocked);
+
   // These affect each existing connection of `machine` with `probability`. A reset fails both ends.
   // A black hole delivers nothing more and reports nothing; new connections still work.
   void ResetConnections(const Machine& machine, double probability = 1);
@@ -86,6 +89,7 @@ class Network {
   std::map<std::string, Machine*> machines_;
   std::set<std::pair<size_t, size_t>> blocked_routes_;         // Source and destination indexes.
   std::map<std::pair<size_t, uint16_t>, Listener> listeners_;  // By machine index and port.
+  std::set<std::pair<size_t, uint16_t>> blocked_ports_;        // The same.
   std::map<uint64_t, Connection*> connections_;                // In the order of creation.
   uint64_t next_connection_id_ = 0;
   uint64_t sent_bytes_ = 0;

@@ -91,6 +91,30 @@ class CoreTest : public testing::Test {
 
 auto HasKey(std::string_view key) { return Field(&RequestItem::key, key); }
 
+TEST_F(CoreTest, UsesATunnelOnlyWhileTheClientPortDoesNotAnswer) {
+  std::array items = {GetItem{.key = "a"}};
+  SubmitGets(items);
+  for (int count = 0; count < 2300; ++count, AdvanceTime(milliseconds(1))) FindRequest("n0");
+  ASSERT_FALSE(environment_.IsConnected("n1"));
+  const RequestFrame opening_frame = environment_.TakeFrame("n0+").value();
+  EXPECT_EQ(opening_frame.header.magic, protocol::kTunnelMagic);
+  EXPECT_EQ(opening_frame.header.tag, 1);
+  EXPECT_EQ(opening_frame.body, "secret");
+  AnswerRequest("n0+", KeyStatus::kNotFound);
+
+  for (const bool does_port_answer : {false, true}) {
+    AdvanceTime(TunnelPolicy::kProbeInterval);
+    SubmitGets(items);
+    AnswerRequest("n0+", KeyStatus::kNotFound);
+    ASSERT_TRUE(environment_.TakeFrame("n1"));
+    if (does_port_answer) Deliver("n1", AsBytes(protocol::kBatchMagic));
+  }
+  SubmitGets(items);
+  AnswerRequest("n1", KeyStatus::kNotFound);
+  EXPECT_FALSE(environment_.IsConnected("n0+"));
+  EXPECT_EQ(completions_.count, 4);
+}
+
 TEST_F(CoreTest, CatalogRequestAvoidsASilentNodeAndIsRepeatedWhileUnavailable) {
   using protocol::CatalogStatus;
   for (uint64_t version = 1; version <= 8; ++version) {
@@ -545,7 +569,10 @@ TEST_F(CoreTest, ReloadsItsRoutingTableWhileALeaderIsUnreachable) {
         ++submission_count;
         SubmitWrites({&item, 1}, timeout);
       }
-      if (environment_.IsConnected(old_leader)) environment_.Close(old_leader);
+      // No tunnel reaches it either.
+      for (const std::string& address : {old_leader, addresses_[0] + "+", new_leader + "+"}) {
+        if (environment_.IsConnected(address)) environment_.Close(address);
+      }
       for (const std::string& address : {addresses_[0], new_leader}) {
         while (const std::optional<RequestFrame> frame = environment_.TakeFrame(address)) {
           if (frame->header.type == FrameType::kHello) {

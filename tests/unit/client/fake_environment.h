@@ -15,8 +15,11 @@ class FakeEnvironment final : public Environment {
 
   std::unique_ptr<Connection> Connect(const std::string& address,
                                       ConnectionHandler& handler) override {
-    SLOTKV_CHECK(!IsConnected(address), "second connection to {}", address);
-    return std::make_unique<FakeConnection>(*this, address, handler);
+    // A further connection, which a tunnel needs, is listed under the address and a "+".
+    if (!IsConnected(address)) return std::make_unique<FakeConnection>(*this, address, handler);
+    SLOTKV_CHECK(&connections_.at(address)->handler != &handler, "second connection to {}",
+                 address);
+    return Connect(address + "+", handler);
   }
 
   // Advances the clock by `duration`, and runs the timers of `core` that are due on the way.
