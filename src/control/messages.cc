@@ -86,6 +86,7 @@ Message ReadMapUpdate(ByteReader& reader) {
 void AppendHealth(std::string& output, const protocol::HealthReport& health) {
   AppendVarint(output, static_cast<uint64_t>(health.shortage));
   AppendFlag(output, health.is_nearly_full);
+  AppendFlag(output, health.has_late_write);
   for (const Duration delay : health.delays) AppendMilliseconds(output, delay);
   protocol::AppendNodeIds(output, health.trailing_nodes);
   AppendFlag(output, health.stuck_slot.has_value());
@@ -95,7 +96,8 @@ void AppendHealth(std::string& output, const protocol::HealthReport& health) {
 protocol::HealthReport ReadHealth(ByteReader& reader) {
   protocol::HealthReport health{.shortage = static_cast<protocol::Impairment>(reader.ReadVarint(
                                     static_cast<uint64_t>(protocol::kMaxImpairment))),
-                                .is_nearly_full = ReadFlag(reader)};
+                                .is_nearly_full = ReadFlag(reader),
+                                .has_late_write = ReadFlag(reader)};
   for (Duration& delay : health.delays) delay = ReadMilliseconds(reader);
   const auto nodes = protocol::ReadNodeIds<std::vector<NodeId>>(reader, kMaxNodeCount);
   health.trailing_nodes.insert(nodes.begin(), nodes.end());

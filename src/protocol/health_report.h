@@ -42,11 +42,14 @@ inline constexpr Duration kDelayInterval = std::chrono::milliseconds(100);
 inline constexpr ResourceDelays kMinReportedDelays = {
     std::chrono::milliseconds(5), std::chrono::milliseconds(5), std::chrono::milliseconds(2)};
 
+inline constexpr Duration kLateWriteAge = std::chrono::milliseconds(500);
+
 // The default value describes a node that needs no attention.
 struct HealthReport {
   Impairment shortage = Impairment::kNone;  // kNone, or why the node refuses puts.
   // The file system is full, or a partition uses kNearlyFullPercent of its disk or index limit.
   bool is_nearly_full = false;
+  bool has_late_write = false;  // A client's write has waited for kLateWriteAge.
   ResourceDelays delays{};
   // The voters and suspended learners, this node included, that trail in a slot that it leads.
   std::set<NodeId> trailing_nodes;

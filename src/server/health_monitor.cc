@@ -36,6 +36,7 @@ protocol::HealthReport HealthMonitor::BuildReport() const {
   for (const CoreHealth& core : cores_) {
     report.shortage = std::max(report.shortage, core.report.shortage);
     report.is_nearly_full |= core.report.is_nearly_full;
+    report.has_late_write |= core.report.has_late_write;
     if (core.report.stuck_slot) report.stuck_slot = core.report.stuck_slot;
     report.trailing_nodes.insert(core.report.trailing_nodes.begin(),
                                  core.report.trailing_nodes.end());

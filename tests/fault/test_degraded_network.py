@@ -53,6 +53,27 @@ def test_trailing_node_is_suspended_until_it_keeps_up(partitionable_experiment):
     experiment.stop_load_and_check()
 
 
+def test_follower_that_misses_the_entries_of_one_leader_trails(partitionable_experiment):
+    """One faulty link is no slow network of either end."""
+    experiment = partitionable_experiment
+    cluster = experiment.cluster
+    experiment.start_cluster(3, ["spin-interval=0"], cores=1)
+    # The controller's links carry the maps, which can exceed MAX_PACKET_BYTES.
+    controller = experiment.get_status(0)["controller"]
+    leader, follower = sorted(set(experiment.nodes) - {controller})
+    [key] = cluster.list_keys_of_leader(leader, 1)
+    endpoints = experiment.get_endpoints()[0]
+    links = [(endpoints[leader], endpoints[follower])]
+    value = bytes(MAX_PACKET_BYTES)
+    with connect_native_client(cluster) as client:
+        with experiment.cut_links(links, f"meta length >= {MAX_PACKET_BYTES}"):
+            client.put(key, value)
+            expected_text = f"marked node {follower} suspended (trailing)"
+            wait_until(lambda: expected_text in "".join(cluster.read_node_logs().values()))
+        experiment.wait_until_settled()
+        assert client.get(key) == value
+
+
 def test_node_on_a_lossy_link_loses_its_votes_until_the_loss_ends(partitionable_experiment):
     experiment = partitionable_experiment
     cluster = experiment.cluster

@@ -8,3 +8,5 @@ for a node that had been suspended before, 350 ms of it sufficed. An earlier exe
 
 **Fix.** A node's delay scores are cleared while a readmitted peer has yet to regain the leadership of one of its slots. A node that becomes slow
 in that time is suspended later, or at once if it trails by 1 s.
+
+An exemption for [every large reconfiguration](../../decisions/control/false-suspensions.md) later replaced this rule.

@@ -72,5 +72,4 @@ the node needs its scarce processor time to apply the map before it redirects th
 
 - Once clients steer reads away from a limited link, its queue is too short to name the node on a busy machine.
 - A learner serves no lookups, so a node that lacks only read capacity is readmitted, after 3 s, 6 s and so on. Each relapse delayed lookups again, by 0.07 to 1.9 s. Holding it at the share of leaderships that it can serve would end that.
-- False suspensions were not counted over a whole run of the tests on a busy machine. `SlowNodeTest.RandomStallsOfABusyHostChangeNothing` models one.
-- An unreachable client port causes no delay that a node can measure, and peers may well reach that port. Native clients would have to send through another node.
+- These rules also suspended healthy nodes. [Later ones](false-suspensions.md) need more evidence.

@@ -13,6 +13,7 @@ constexpr Duration kReconfigurationTimeout = std::chrono::seconds(10);
 constexpr Duration kMinHighLoadDuration = kLoadReportInterval * 19 / 10;
 constexpr Duration kMaxReportGap = kLoadReportInterval * 3 / 2;
 constexpr Duration kHighLoadLifetime = std::chrono::seconds(10);
+constexpr Duration kLateWriteLifetime = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -40,6 +41,10 @@ void ClusterActivity::RecordRates(const protocol::RequestRates& rates, Instant n
   if (now - first_high_load_time_ >= kMinHighLoadDuration) {
     high_load_end_time_ = now + kHighLoadLifetime;
   }
+}
+
+void ClusterActivity::RecordLateWrite(Instant now) {
+  high_load_end_time_ = std::max(high_load_end_time_, now + kLateWriteLifetime);
 }
 
 bool ClusterActivity::IsReconfiguring(NodeId node, Instant now) const {

@@ -22,6 +22,8 @@ class ClusterActivity {
   void RecordMap(const protocol::SlotMap& map, Instant now);
   // `rates` are those of any one node.
   void RecordRates(const protocol::RequestRates& rates, Instant now);
+  // A rate says little about large values, so a late write also shows a high load.
+  void RecordLateWrite(Instant now);
 
   bool IsReconfiguring(NodeId node, Instant now) const;
   // Returns whether a node has recently had a high load for several seconds. The result outlasts

@@ -96,6 +96,7 @@ void SuspensionPolicy::RecordReport(const SlotMap& map, Member origin,
   record.shortage.Record(report.shortage, now);
   record.is_nearly_full.Record(report.is_nearly_full, now);
   record.has_stuck_slot.Record(report.stuck_slot.has_value(), now);
+  if (report.has_late_write) activity_.RecordLateWrite(now);
   // The delays still enter the baseline of the other nodes.
   delay_scores_.RecordDelays(map, origin, report.delays, activity_.HasHighLoad(now), now);
   record.is_cpu_bound.Record(

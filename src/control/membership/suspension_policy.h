@@ -26,7 +26,7 @@ inline constexpr Duration kMaxTrailingExtension = std::chrono::seconds(8);
 
 class SuspensionPolicy {
  public:
-  explicit SuspensionPolicy(const ClusterActivity& activity) : activity_(activity) {}
+  explicit SuspensionPolicy(ClusterActivity& activity) : activity_(activity) {}
 
   // Adds the evidence in a report of `origin`. `map` is the latest one.
   void RecordReport(const protocol::SlotMap& map, Member origin,
@@ -96,7 +96,7 @@ class SuspensionPolicy {
   bool CanSuspend(const protocol::SlotMap& map, Member member, protocol::Impairment impairment,
                   Instant now) const;
 
-  const ClusterActivity& activity_;
+  ClusterActivity& activity_;
   DelayScores delay_scores_;
   std::map<Member, NodeRecord> records_;
   Instant next_stuck_mark_time_ = Instant::min();

@@ -162,10 +162,13 @@ void VoterHealth::RecordSlotProgress(Replica& replica, Instant now) {
   if (replica.IsLeader() && replica.GetLeadership()->IsReplicating()) {
     RecordUnreachableFollowers(replica, now);
   }
-  const auto is_overdue = [now](const auto& writes) {
-    return !writes.IsEmpty() && writes.GetFirst().deadline <= now;
+  const auto get_deadline = [](const auto& writes) {
+    return writes.IsEmpty() ? Instant::max() : writes.GetFirst().deadline;
   };
-  if (is_overdue(*replica.held_writes) || is_overdue(*replica.appended_writes)) {
+  const Instant deadline =
+      std::min(get_deadline(*replica.held_writes), get_deadline(*replica.appended_writes));
+  if (deadline <= now + kHoldTimeout - protocol::kLateWriteAge) late_write_time_ = now;
+  if (deadline <= now) {
     stuck_slot_ = replica.slot;
     stuck_position_ = replica.GetLogState().committed;
     stuck_time_ = now;
@@ -195,6 +198,7 @@ protocol::HealthReport VoterHealth::AssessCoreHealth() const {
   for (const auto& [node, time] : trailing_times_) {
     if (time >= min_time) report.trailing_nodes.insert(node);
   }
+  report.has_late_write = late_write_time_ >= min_time;
   // Unless the slot commits again, the retry of the write takes another kHoldTimeout to time out.
   const Replica* const stuck_replica = core_.replicas.FindReplica(stuck_slot_);
   const bool has_committed =

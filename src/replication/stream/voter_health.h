@@ -14,8 +14,8 @@ class VoterHealth {
  public:
   VoterHealth(const CoreServices& core, const LeaseTable& leases) : core_(core), leases_(leases) {}
 
-  // Records the nodes whose logs of `replica` trail, and whether a write is about to time out. Call
-  // it at the start of each retry tick.
+  // Records the nodes whose logs of `replica` trail, and whether a write is late or about to time
+  // out. Call it at the start of each retry tick.
   void RecordSlotProgress(Replica& replica, Instant now);
   // Records that a partition of this core has no room for a client's put.
   void RecordRefusal(storage::Admission refusal);
@@ -63,6 +63,7 @@ class VoterHealth {
   // Of the latest series of puts that the map gives no reason to refuse.
   Instant shortage_start_time_;
   Instant last_shortage_time_ = Instant::min();
+  Instant late_write_time_ = Instant::min();
   SlotId stuck_slot_ = 0;       // The latest in which a write has timed out.
   LogPosition stuck_position_;  // Its commit position at that time.
   Instant stuck_time_ = Instant::min();

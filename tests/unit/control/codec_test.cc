@@ -104,6 +104,7 @@ TEST(MessageCodecTest, DecodesWhatItEncodesAndRejectsTruncation) {
       FailureReport{.origin = {3, 9},
                     .health = {protocol::Impairment::kDiskFull,
                                true,
+                               true,
                                {std::chrono::seconds(1), {}, std::chrono::milliseconds(5)},
                                {2, 3}}},
       protocol::LoadReport{97, 85, {4'500'000, 900}, {{16383, {70000, 0}}, {5, {0, 32}}}},

@@ -76,6 +76,14 @@ TEST(SlowNodeTest, DelayOfFewRequestsNeedsLongerEvidence) {
   }
 }
 
+TEST(SlowNodeTest, LateWriteCountsAsAHighLoad) {
+  AgentCluster cluster(3);
+  ASSERT_TRUE(cluster.WaitUntilSettled());
+  cluster.GetProcess(0).health.has_late_write = true;
+  cluster.GetProcess(kSlowNode).health.delays = {0ms, 100ms};
+  EXPECT_TRUE(WaitForSuspension(cluster, 1200ms));
+}
+
 TEST(SlowNodeTest, ReconfigurationExplainsADelayUntilItIsStuck) {
   AgentCluster cluster(3, /*seed=*/1, kSlotCount);
   ASSERT_TRUE(cluster.WaitUntilSettled());

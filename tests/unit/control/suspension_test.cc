@@ -63,9 +63,8 @@ TEST_F(SuspensionTest, ProbationDoublesEvenIfTheNodeWasTheController) {
   for (const Duration probation : {kMinProbation, 2 * kMinProbation, 4 * kMinProbation}) {
     SetHealth({node}, {.delays = {0ms, 1s}});
     ExpectSuspension(node, Impairment::kSlowDisk);
-    // The probation begins with the last report of a delay, which is sent in this interval.
-    cluster_.world.RunFor(protocol::kDelayInterval);
     SetHealth({node}, {});
+    // The probation can begin with the suspension, which precedes the end of its failover.
     EXPECT_FALSE(WaitUntilUp(node, probation - protocol::kDelayInterval));
     EXPECT_TRUE(WaitUntilUp(node, 2s));
     ASSERT_TRUE(cluster_.WaitUntilSettled());

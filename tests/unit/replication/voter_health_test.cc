@@ -34,6 +34,18 @@ TEST_F(VoterHealthTest, WritersDoNotPauseForAVoterThatHasStopped) {
   EXPECT_TRUE(GetReplicator(0).AssessCoreHealth().trailing_nodes.contains(2));
 }
 
+TEST_F(VoterHealthTest, ReportsALateWriteUntilItHasCommitted) {
+  StallDisk(0);
+  Submit(0, "k", "v2");
+  RunFor(protocol::kLateWriteAge - kRetryTickInterval);
+  EXPECT_FALSE(GetReplicator(0).AssessCoreHealth().has_late_write);
+  RunFor(3 * kRetryTickInterval);
+  EXPECT_TRUE(GetReplicator(0).AssessCoreHealth().has_late_write);
+  Heal();
+  RunFor(milliseconds(500));
+  EXPECT_FALSE(GetReplicator(0).AssessCoreHealth().has_late_write);
+}
+
 TEST_F(VoterHealthTest, SlotIsNoLongerStuckOnceItCommitsAgain) {
   StallDisk(0);
   Submit(0, "k", "v2");
