@@ -131,7 +131,8 @@ def test_invalid_chain_is_refused_before_any_write(cluster, other_cluster, tmp_p
     assert len(file_names) == 8
     for arguments, expected_error in [
         ([tmp_path / "failed", "--since", foreign], "is of another cluster"),
-        ([full, "--since", full, "--overwrite"], "would replace"),
+        *(([path, "--since", second, "--overwrite"], "would replace")
+          for path in (full, first, second)),
         ([tmp_path / "failed", "--table", "absent"], "does not exist"),
         ([tmp_path / "failed", "--part", "2/2"], "the part is 2/2"),
     ]:

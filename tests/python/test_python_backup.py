@@ -66,6 +66,20 @@ def test_other_parts_follow_the_cut_of_part_zero(shared_cluster, client, table, 
     assert np.array_equal(client.open_table(table.name).get_rows(IDS)[0], rows)
 
 
+def test_increment_follows_a_version_with_wider_ids(client, table, tmp_path):
+    paths, rows = [tmp_path / "full", tmp_path / "increment"], np.ones((len(IDS), 4), "float32")
+    wide_ids = np.frombuffer(np.random.default_rng(0).bytes(16 * len(IDS)), "V16")
+    table.put_rows(IDS, rows)
+    slotkv.dump(client, paths[0], tables=[table.name])
+    version = client.import_batches(table.name, [(wide_ids, rows + 1)], new_version=True)
+    client.publish([version])
+    assert slotkv.dump(client, paths[1], since=paths[0]).new_base_count == 16384
+    assert slotkv.restore(client, *paths) == (len(IDS), True)
+    restored_table = client.open_table(table.name)
+    assert restored_table.version > version.version
+    assert np.array_equal(restored_table.get_rows(wide_ids)[0], rows + 1)
+
+
 def test_dump_without_a_cut_is_cancelled(client, table, tmp_path):
     with slotkv.start_dump(client, tmp_path / "dump", tables=[table.name]) as checkpoint:
         pass

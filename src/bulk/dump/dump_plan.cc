@@ -14,14 +14,29 @@ namespace slotkv::bulk {
 using client::BatchAccess;
 using protocol::TableRecord;
 
+namespace {
+
+// Returns nullopt if `path` is absent, or is not an intact dump.
+std::optional<StoredDump> TryOpenDump(const std::filesystem::path& path) {
+  try {
+    return StoredDump(path);
+  } catch (const std::runtime_error&) {
+    return std::nullopt;
+  }
+}
+
+}  // namespace
+
 DumpPlan::DumpPlan(Client& client, const DumpOptions& options)
     : client_(client), options_(options), table_references_(options.tables) {
   ValidatePart(options.part);
   CheckOutputPath(options.path, options.should_overwrite);
   if (options.previous_path) {
     const Manifest& manifest = previous_.emplace(*options.previous_path).GetManifest();
-    if (exists(options.path) && equivalent(options.path, *options.previous_path)) {
-      ThrowError("the increment would replace {}, which a restore of it needs",
+    const std::optional<StoredDump> replaced = TryOpenDump(options.path);
+    if (replaced && replaced->GetFullDumpId() == previous_->GetFullDumpId() &&
+        replaced->GetManifest().increment_number <= manifest.increment_number) {
+      ThrowError("the increment would replace {}, an earlier file of its own series",
                  options.path.string());
     }
     if (manifest.cluster_id != client.GetClusterId() ||
@@ -43,6 +58,8 @@ Manifest DumpPlan::MakeManifest(std::vector<TableRecord> tables) const {
   return {.cluster_id = client_.GetClusterId(),
           .slot_count = static_cast<uint16_t>(BatchAccess::GetSlotCount(client_)),
           .previous_dump_id = previous_ ? previous_->GetDumpId() : 0,
+          .full_dump_id = previous_ ? previous_->GetFullDumpId() : 0,
+          .increment_number = previous_ ? previous_->GetManifest().increment_number + 1 : 0,
           .table_references = table_references_,
           .tables = std::move(tables)};
 }
@@ -96,13 +113,9 @@ std::filesystem::path DumpPlan::GetPartPath(uint32_t part_index, uint64_t file_i
 std::vector<std::filesystem::path> DumpPlan::PrepareReplacement() const {
   CheckOutputPath(options_.path, options_.should_overwrite);
   std::vector<std::filesystem::path> paths;
-  try {
-    const StoredDump replaced(options_.path);
-    for (uint32_t index = 1; index < replaced.GetPartCount(); ++index) {
-      paths.push_back(replaced.GetPartPath(index));
-    }
-  } catch (const std::runtime_error&) {
-    return {};  // The file is absent, or is not an intact dump.
+  const std::optional<StoredDump> replaced = TryOpenDump(options_.path);
+  for (uint32_t index = 1; replaced && index < replaced->GetPartCount(); ++index) {
+    paths.push_back(replaced->GetPartPath(index));
   }
   return paths;
 }

@@ -41,13 +41,16 @@ struct PartFile {
 
 struct Manifest {
   static auto GetFields(auto& self) {
-    return std::tie(self.cluster_id, self.slot_count, self.previous_dump_id, self.other_parts,
-                    self.table_references, self.last_row_table_id, self.tables);
+    return std::tie(self.cluster_id, self.slot_count, self.previous_dump_id, self.full_dump_id,
+                    self.increment_number, self.other_parts, self.table_references,
+                    self.last_row_table_id, self.tables);
   }
 
   std::string cluster_id;
   uint16_t slot_count = 0;
-  uint64_t previous_dump_id = 0;              // Zero unless the dump is an increment.
+  uint64_t previous_dump_id = 0;              // These three are zero for a full dump.
+  uint64_t full_dump_id = 0;                  // Of the first dump of its series.
+  uint64_t increment_number = 0;              // Counted from that dump.
   std::vector<PartFile> other_parts;          // From index 1 on.
   std::vector<std::string> table_references;  // Empty if the dump has the whole cluster.
   protocol::TableId last_row_table_id = 0;    // The highest in any row key of the dump.
@@ -75,6 +78,9 @@ class StoredDump {
 
   const std::filesystem::path& GetPath() const { return path_; }
   uint64_t GetDumpId() const { return dump_id_; }
+  uint64_t GetFullDumpId() const {
+    return manifest_.increment_number == 0 ? dump_id_ : manifest_.full_dump_id;
+  }
   const Manifest& GetManifest() const { return manifest_; }
   uint32_t GetPartCount() const { return manifest_.other_parts.size() + 1; }
   std::filesystem::path GetPartPath(uint32_t part_index) const;

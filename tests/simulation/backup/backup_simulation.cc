@@ -146,14 +146,20 @@ class BackupSimulation {
   void RunRestore() {
     const double max_rate = DrawOneOf(random_, {50.0, 1e9});
     RunParts("restore", [&](Client& client, bulk::Part part) {
-      return bulk::ExecuteRestore(client, client,
-                                  {.paths = paths_,
-                                   .tables = selected_names_,
-                                   .part = part,
-                                   .should_resume = true,
-                                   .should_overwrite = true,
-                                   .max_rate = max_rate})
-          .is_complete;
+      try {
+        return bulk::ExecuteRestore(client, client,
+                                    {.paths = paths_,
+                                     .tables = selected_names_,
+                                     .part = part,
+                                     .should_resume = true,
+                                     .should_overwrite = true,
+                                     .max_rate = max_rate})
+            .is_complete;
+      } catch (const std::runtime_error& error) {
+        // The previous run was killed after its last request. The contents are checked below.
+        if (std::string_view(error.what()).starts_with("the cluster has the table")) return true;
+        throw;
+      }
     });
     RunClient("read the restored contents", [this](Client& client) {
       // A restored version has the seed of the one that was dumped.
