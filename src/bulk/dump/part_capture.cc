@@ -16,7 +16,7 @@ constexpr Duration kMinSweepPause = std::chrono::milliseconds(10);
 constexpr Duration kMaxSweepPause = std::chrono::milliseconds(500);
 constexpr int kMaxResetCount = 30;  // Of one slot.
 constexpr std::chrono::seconds kCheckpointInterval(1);
-constexpr size_t kMaxSweptSlotCount = 512;  // Per request.
+constexpr size_t kMaxSweptSlotCount = 2048;  // Per request.
 
 }  // namespace
 
@@ -49,6 +49,7 @@ bool PartCapture::Advance() {
   }
   if (GetTime() >= sweep_time_) {
     next_swept_slot_ = 0;
+    sweep_start_time_ = GetTime();
     sweep_time_ = Instant::max();
   }
   const bool is_sweeping = sweep_time_ == Instant::max();
@@ -61,8 +62,11 @@ bool PartCapture::Advance() {
   } else if (!stream_reads_.empty()) {
     record_count = ReadStreams();
   } else if (is_sweeping) {
+    // Saturated nodes make a sweep slow. The scans get half of the time, unless streams expire.
+    const bool shares_time = !has_backlog_ && ready_id_ == 0 && sweep_pause_ == kMaxSweepPause;
+    sweep_time_ = GetTime() +
+                  std::max(sweep_pause_, shares_time ? GetTime() - sweep_start_time_ : Duration{});
     has_backlog_ = needs_sweep_ = false;
-    sweep_time_ = GetTime() + sweep_pause_;
   } else if (scanner_.GetSlotCount() > 0) {
     record_count = scanner_.StoreBatch();
   } else {

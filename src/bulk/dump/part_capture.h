@@ -48,6 +48,7 @@ class PartCapture {
   uint64_t ready_id_ = 0;
   uint64_t record_count_;
   Instant sweep_time_ = Instant::min();
+  Instant sweep_start_time_;
   Instant checkpoint_time_;
 };
 
