@@ -82,6 +82,23 @@ TEST_F(TunnelTest, InvalidOpeningFrameClosesTheConnection) {
   }
 }
 
+TEST_F(TunnelTest, CorruptOrTruncatedInputLeavesNoConnection) {
+  GetPeerNode();
+  simulation::Random& random = world_.GetRandom();
+  for (int count = 0; count < 2000; ++count) {
+    std::string input = EncodeOpeningFrame({.tag = kPeer}, "writer") +
+                        EncodeFrame(FrameType::kHello, 0, 0, "writer") + EncodeGets(1, {"a"});
+    input[1 + random.DrawBelow(input.size() - 1)] = static_cast<char>(random.DrawBelow(256));
+    TestClient& client = Connect();
+    client.Send(input.substr(0, 1 + random.DrawBelow(2 * input.size())));
+    world_.RunFor(random.DrawDuration({0ms, 4ms}));
+    client.Disconnect();
+  }
+  world_.RunFor(15s);
+  EXPECT_EQ(world_.GetNetwork().GetConnectionCount(), 0);
+  EXPECT_EQ(OpenTunnel("writer").ReadFrame().header.type, FrameType::kHelloReply);
+}
+
 TEST_F(TunnelTest, EndsWithEitherOfItsConnections) {
   TestClient& first = OpenTunnel("writer");
   first.ReadFrame();
