@@ -46,7 +46,20 @@ The floor pays the first and the last column too. With TLS, a p99 below 1 ms on 
 | Option | Reason |
 |---|---|
 | Links and requests in one array, with inline items | Prefetching overlaps the same misses, and keeps stable addresses. |
-| Encrypting on the send threads | It needs a lock per connection, since one `SSL` object serves both directions. It is the next step for TLS. |
+
+## Encrypting on the send threads
+
+The thread that sends a socket's output now also encrypts it, under a lock per connection, since one `SSL` object serves both directions.
+These are three alternating runs of `fleet_client` with late messages and TLS on an idle 32-vCPU VM, in us. The mock now refuses invalidated keys, as nodes do.
+
+| | Before | After | Bare TCP, beside "After" | Plaintext |
+|---|---|---|---|---|
+| p50 | 770, 741, 770 | 717, 651, 631 | 774, 684, 664 | 412, 397, 385 |
+| p99 | 1,475, 1,303, 1,466 | 1,343, 1,188, 1,180 | 1,614, 1,401, 1,188 | 688, 737, 700 |
+| CPU time | 914, 860, 899 | 995, 898, 871 | 777, 683, 651 | 557, 540, 522 |
+
+**The target of 950 us is missed,** also by bare TCP. OpenSSL adds about 300 us of CPU time to either caller, where the cipher alone needs 127. Decryption is still serial,
+and the hedge delay grows with the wait that it causes. The remaining options are the [own record layer](../security/tls.md), which was rejected for safety, and a newer OpenSSL.
 
 ## The probe of a single get
 
@@ -62,3 +75,18 @@ The p50 in us of `slotkv-client-bench`, in three alternating runs against the sa
 | One key | 24, 24, 23 | 23, 24, 22 |
 | One key with `read_mode = "lease"`, which needs no probe | 17, 14, 17 | 14, 17, 17 |
 | 100 keys | 51, 52, 55 | 60, 41, 51 |
+
+A later series compared this with bare TCP, whose client uses epoll and whose peers poll. The p50 in us, in three runs on an idle VM:
+
+| | One message | With a probe | Difference |
+|---|---|---|---|
+| Bare TCP | 15.6, 11.2, 15.1 | 18.9, 19.9, 21.3 | 3.3, 8.7, 6.2 |
+| slotkv | 17, 17, 15 | 22, 23, 23 | 5, 6, 8 |
+
+So the probe costs what a second `send()` and `recv()` cost on loopback, and a get takes 1.15 times that floor. Three more ideas failed on paper.
+
+| Idea | Flaw |
+|---|---|
+| Witnesses push their clocks | A pushed time can have waited in the socket since before the pause. |
+| No probe from a client that detects no hypervisor | It would help only physical clients of virtual nodes. Nodes without a hypervisor already select `lease`, which needs no probe. |
+| A send thread sends the probe | Waking it takes longer than the get. |

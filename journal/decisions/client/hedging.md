@@ -44,5 +44,10 @@ Four mechanisms had separate timers and state: hedge rounds, a fallback to the l
 | Kill | 31 to 51 ms | 20, 22 ms | An idle VM, with standing read leases |
 | Pause | The same | 51, 51 ms | The same |
 
-The target of 10 ms is missed. The client leaves a stalled node within 3 ms. Another measurement puts the remaining peak at the reconfiguration, but I have no
-profile of it. What hedging costs the peak rate of three nodes was not measured.
+The target of 10 ms is missed. The client leaves a stalled node within 3 ms. The remaining peak is [at the reconfiguration](../replication/reconfiguration-latency.md#a-second-trace-with-hedging).
+This design [slowed a loaded cluster](../replication/leases-under-load.md), which changed what the score counts and what a follower holds.
+
+## Hedging RESP reads in the default mode
+
+It was not built. A RESP request has no clock, so a follower can prove its lease only with a message of the leader, which is the late node. The forwarding node could
+act as a client with [witnesses](../clocks/joint-pauses.md), but RESP reads would then assume that two replicas never pause with it. Today they assume nothing about pauses.

@@ -27,7 +27,7 @@ There were two causes.
 
 1. **The cycle was real.** A held get made its follower owe a reply, so the client ranked that node as stalled and moved the keys that it leads to
    other followers. Each change of any grant woke every held read, about 18 times each, in the work class that outranks the commits which they awaited.
-2. **The leases themselves took 13% of a saturated core,** or 2.9 us per update, where I had assumed 1.2. They also bought nothing there.
+2. **The leases themselves took 13% of a saturated core,** or 2.9 us per update, against an earlier estimate of 1.2. That includes the refused gets. They also bought nothing there.
    A busy core lets commits queue behind lookups, so a round of invalidation takes milliseconds, and a quarter of the hedged keys met one. A hedge of
    25 keys then almost never succeeds whole.
 
@@ -54,3 +54,30 @@ Releasing needed a message. Until then, a follower that ended an idle lease just
 `off` and 0.3.0 also held tens of thousands of reads in the trials in which the disk stalled. Once entries are 22.5 ms old and requests are queued, every key
 of a slot with an entry in flight needs a confirmation. Each became a held read, and ended its stage, whose other keys were then looked up again.
 Such a connection now waits in its input for one confirmation, as it does without a lease.
+A unit test shows that no read is held then. Its gain after a real stall was not measured by itself.
+
+## A third cause: healthy nodes ranked as slow
+
+With both changes, the peak was still 5% lower: 876 k (772-991) against 920 k (808-1,040), as means of six trials. At 500 k, 2 to 6% of the keys went to followers,
+although the p99.9 was 0.44 ms and so no node stalled. The score counted every reply after the hedge delay, and its tolerance of ten events is 0.2% of the
+batches of a client with 2,000 per second. I inferred that the node with the hottest keys exceeded it. Now a reply counts only after two hedge delays and at least 400 us.
+
+My first version checked that in the hedge rounds, and missed a node that took 500 us: a hedge ends the call, and with it the rounds. The check now also
+runs once the reply has come.
+
+## Results
+
+Another idle VM of that kind, with three alternating runs and trials of 1.2 s. The default and `off` had 12 trials in alternating order, and 0.3.0 six.
+No answer was wrong and no request failed. The new commit also has other changes to reads and writes.
+
+| | Default | `off` | 0.3.0 |
+|---|---|---|---|
+| Peak, k lookups/s per core: mean, median (range) | 881, 854 (803-1,018) | 892, 882 (831-982) | 812, 818 (738-869) |
+| At 650 k: mean busy ns per lookup | 1,198 | 1,167 | 1,234 |
+| Lookup p99, us | 506 (426-901) | 450 (326-545) | 496 (453-1,434) |
+| Update p99, ms | 8.6 (7.1-101) | 8.4 (6.7-19.0) | 9.7 (7.1-277) |
+| Trials within both limits | 10 of 12 | 12 of 12 | 5 of 6 |
+| Keys sent to followers at 650 k; at the peak, without the warm-up | 0.03 to 0.2%; 0.1 to 0.4% | 0 | |
+
+The default is thus 1 to 3% behind `off`, and its lookup p99 12% higher. Whether its two slow trials come from hedging or from the disk is not established.
+The bounded rate was not searched again. Below 55% of a core the leases stay, at their earlier cost: at 250 k, a fifth more busy time and an update p99 of 13.0 against 11.7 ms.

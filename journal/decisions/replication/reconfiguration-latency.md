@@ -79,3 +79,39 @@ The one traced run had a p99 of 2.1 ms undisturbed, 1.7 ms during the move and 2
 in the undisturbed part. That noise hides the 0.1 to 1 ms in question, so the cause of the earlier ratios of 1.3 to 3 is not established.
 In the last 5 s of the rebalance, the polls over 200 us took 435 ms. Such tasks took 105 ms for commits, 68 ms for reads, 41 ms for
 transfers (10 ms in `RequestTable::Export`) and 3 ms for maps.
+
+## A second trace, with hedging
+
+Standing read leases usually hide the failure itself, and the slowest lookup took 20 to 297 ms. A temporary patch logged every send, reply, refusal, routing table
+and revoked clock claim of each batch that took over 5 ms. `perf` sampled the nodes during one kill at 700 k lookups/s, on a busy machine.
+
+| Cause | Change |
+|---|---|
+| The successor's partner applied the activation first and revoked the grant. The successor then held its reads for 50 ms, until it had that map too. | An activation of the requester revokes nothing. It ends its own grant before it commits, and any later seal needs one of the two. |
+| The two cores report alternate slots, so the maps between the first and the last activation have many ranges. `BeginNextRun`, with two binary searches per range, was the serving cores' top function. | One pass over both maps |
+| After 200 ms of silence, a single refusal postponed a get by 50 ms. | The call's age limits that delay. |
+| Each routing table sent the gets at followers back to the silent leader. | They stay at any replica. |
+
+I expected the first change to make the priority of maps unnecessary. Without it, the slowest lookups took 99 and 112 ms instead of 26 and 46, so it stays.
+
+The slowest lookup in ms at 1.5 M lookups/s, in three alternating runs on an idle 32-vCPU VM with 400,000 keys. "Before" has only the last change. The other three
+were not timed separately, and a cut-off was not measured.
+
+| | Before | After |
+|---|---|---|
+| Kill | 55, 19, 33 | 20, 26, 24 |
+| Pause | 146, 84, 112 | 134, 56, 64 |
+
+**The target of 10 ms is missed.** Three waits remain.
+
+| When | Wait, ms | Account |
+|---|---|---|
+| At the fault, in 1 of these 12 | 32 | The leader failed within a round of invalidation, so those keys needed a leaderless session. |
+| The pending map, 85 to 100 ms after a kill | 12 to 17 | Each core leaves the epoch of 8,192 slots at the priority of reads. The profile is flat. |
+| The activations | 20 to 26 after a kill; up to 134 after a pause | For 80 ms the cores had no idle time, and the control threads took another 0.6 CPUs. Maps, held and repeated puts and repeated gets share that time, with no function above 7%. With two nodes, each is the other's only witness, so a reply that is 2 ms late repeats the other's gets. Why a pause is worse was not traced; it accumulates more puts. |
+
+The first two parts scale with the slots per core, of which a fleet has few. Reaching 10 ms on three nodes needs epochs per range of slots, and one activation for all cores of a node.
+
+With a node limited to a fifth of a CPU, on the same kind of VM, the lookup p99 was within 1 ms again after 1.46, 1.56 and 1.45 s, against a target of 1. Until the suspension at 1.1 s,
+each throttled period of 80 ms cost about 30 ms, the delay of a leaderless session. The reconfiguration that follows had the slowest lookups: 0.39, 0.45 and 0.30 s. It was not traced.
+I suspect that the old leader's messages end the sessions, which cannot commit its entries in the pending epoch.

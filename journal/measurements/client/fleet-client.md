@@ -31,7 +31,7 @@ These floors were measured on a shared Xeon VM, for 39 messages and 100 batches/
 | Latency counts from the intended time, without the harness's own work | A batch waits for the one before it, but not for the check of that one's rows. |
 | The slot map comes from `PlaceInitialSlots`, and keys from a Zipf law over 20 billion | That gives the 39 messages that 200 real nodes showed. |
 | The mock runs the node's `ClientClock` on each claim | A reply is delayed by 60 us exactly if the claim leaves no lease. A worse claim of the client thus costs latency here too. |
-| A follower holds a key for 60 us with the probability that it is between an invalidation and a commit | The key's update rate follows from its rank and 2 M updates/s. The 60 us and the commit interval of 2 ms are assumed, not measured. |
+| A follower refuses a key, and for the results below held it for 60 us, with the probability that it is between an invalidation and a commit | The key's update rate follows from its rank and 2 M updates/s. The 60 us and the commit interval of 2 ms are assumed, not measured. |
 
 ## What failed
 

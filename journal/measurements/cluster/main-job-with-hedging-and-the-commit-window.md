@@ -1,7 +1,7 @@
 # The main job with hedging and the commit window
 
 **On three nodes, the main job is slower at a1184b22 than in release 0.3.0 (dfcd1bf).** The bounded rate fell by 17% and the peak by 21%.
-With `follower_reads` off in the client, the bounded rate fell by 6%, which is within the release's range, and the peak did not fall. No fix was found.
+With `follower_reads` off in the client, the bounded rate fell by 6%, which is within the release's range, and the peak did not fall. [Hedging on a loaded cluster](../../decisions/replication/leases-under-load.md) has the later trace and fixes.
 
 The question arose from lookup p99s of 7 to 129 ms near the peak, after [hedging](../../decisions/client/hedging.md),
 [standing read leases](../../decisions/replication/standing-read-leases.md) and the [commit window](../../decisions/replication/commit-window.md) became defaults.
