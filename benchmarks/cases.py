@@ -8,6 +8,7 @@ from functools import partial
 from benchmarks import follower_reads
 from benchmarks.backups import ROW_RATE, measure_backups
 from benchmarks.core_scaling import COST_EFFICIENCY, measure_core_scaling
+from benchmarks.changes import CHANGE_RATE, measure_changes
 from benchmarks.commit_window import measure_commit_window
 from benchmarks.deployment import ROW_BYTES, Deployment, Shape
 from benchmarks.environment import MIB, BenchmarkError, format_list
@@ -330,6 +331,10 @@ CASES = {
         "add_rows and apply_gradients against puts, with 400 skewed writers and with uniform ones",
         Shape("cached_batch", 1_000_000, disk_to_data_ratio=6), ["slotkv"], measure_row_updates,
         RATE_RATIO, metric_index=1),
+    "changes": Case(
+        "Cuts and change streams: their speed, and the main job at 150 k lookups/s beside them",
+        Shape("ranking_memory", 1_000_000, disk_to_data_ratio=12), ["slotkv"], measure_changes,
+        CHANGE_RATE, metric_index=2),
     "update_faults": Case(
         "Lost and repeated updates of 16 and of 400 writers, through a kill and a rebalance",
         Shape("cached_batch", 1_000_000, disk_to_data_ratio=6, spare_node_count=2), ["slotkv"],

@@ -49,6 +49,7 @@ struct ChangeItem {
   // Opaque. A long search of the replicas' logs continues from it in the next call.
   struct LogSearch {
     uint16_t node = UINT16_MAX;
+    bool has_found_start = false;
     uint64_t address = 0;
   };
 

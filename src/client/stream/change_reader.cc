@@ -12,6 +12,7 @@ namespace {
 // A call starts no further round of requests beyond either limit.
 constexpr size_t kMaxCallBytes = 16 * kMiB;
 constexpr Duration kMaxFetchDuration = std::chrono::seconds(1);
+constexpr size_t kMinRoundBytes = kMiB;
 // A LogFetch begins up to one group commit before its first entry, which fewer do not repay.
 constexpr uint64_t kMinLogFetchEntryCount = 64;
 
@@ -24,7 +25,7 @@ std::vector<SlotReads> GroupByLog(const SlotReads& reads) {
   std::vector<SlotReads> groups;
   for (SlotRead* const read : reads) {
     const bool continues_search =
-        read->source.log_address == 0 && read->GetLogSearch().address != 0;
+        read->source.log_address == 0 && read->GetLogSearch().has_found_start;
     const auto [element, is_new] = group_indexes.try_emplace(
         {read->source.node, read->source.partition_index, continues_search}, groups.size());
     if (is_new) groups.emplace_back();
@@ -134,13 +135,20 @@ class ChangeReader {
   }
 
   void FetchRetainedEntries(const SlotReads& reads) {
+    const std::vector<SlotReads> groups = GroupByLog(reads);
     Fetches fetches;
-    for (const SlotReads& group : GroupByLog(reads)) {
+    for (const SlotReads& group : groups) {
       auto fetch = std::make_unique<LogFetch>(group);
       if (fetch->CountMissingEntries() >= kMinLogFetchEntryCount)
         fetches.push_back(std::move(fetch));
     }
     RunFetches(std::exchange(fetches, {}));
+    for (const SlotReads& group : groups) {
+      // A sequential read omits some entries, and the next call would only repeat it.
+      if (std::ranges::none_of(group, &SlotRead::HasAdvanced)) {
+        std::ranges::for_each(group, &SlotRead::Resume);
+      }
+    }
     for (SlotRead* const read : reads) {
       if (read->NeedsEntries() && !read->IsDeferred()) {
         fetches.push_back(std::make_unique<SlotFetch>(read));
@@ -179,7 +187,8 @@ class ChangeReader {
   // Advances the first of `fetches` by one page each, and moves the unfinished ones to the end.
   void RunRound(Fetches& fetches) {
     std::vector<StreamRequest> requests;
-    for (size_t page_bytes = 0; requests.size() < fetches.size() && page_bytes < kMaxCallBytes;) {
+    size_t page_bytes = std::min(byte_count_, kMaxCallBytes - kMinRoundBytes);
+    while (requests.size() < fetches.size() && page_bytes < kMaxCallBytes) {
       const EntryFetch& fetch = *fetches[requests.size()];
       page_bytes += fetch.GetPageBytes();
       requests.push_back(fetch.MakeRequest(caller_));

@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 
 #include <map>
+#include <ranges>
 
 #include "base/instrumentation.h"
 #include "client/core/batch_access.h"
@@ -59,12 +60,8 @@ class CutAttempt {
       requests.push_back(
           caller_.MakeRequest(node, {.type = type, .slot = leader.slot, .argument = leader.token}));
     }
-    const Instant send_time = caller_.GetTime();
     caller_.ExecuteRound(requests);
-    for (const StreamRequest& request : requests) {
-      if (request.status != Status::kOk) continue;
-      slowest_reply_ = std::max(slowest_reply_, {request.reply_time - send_time, request.node});
-    }
+    RecordSlowestReply(requests);
     CutResult result;
     for (const StreamRequest& request : requests) {
       const auto token = ByteReader(request.result).ReadFixed<uint64_t>();
@@ -79,6 +76,15 @@ class CutAttempt {
     return result;
   }
 
+  void RecordSlowestReply(std::span<const StreamRequest> requests) {
+    auto replies = requests | std::views::filter([](const StreamRequest& request) {
+                     return request.status == Status::kOk;
+                   });
+    if (replies.empty()) return;
+    const auto [first, last] = std::ranges::minmax_element(replies, {}, &StreamRequest::reply_time);
+    slowest_reply_ = std::max(slowest_reply_, {last->reply_time - first->reply_time, last->node});
+  }
+
   std::string DescribeRefusal(StreamItemType type, const StreamRequest& request) const {
     if (request.status == Status::kTimeout) {
       return fmt::format("node {}, which leads slot {}, does not answer", request.node,
@@ -88,9 +94,10 @@ class CutAttempt {
       return fmt::format("node {} is busy with other cuts", request.node);
     }
     constexpr std::chrono::milliseconds kMillisecond(1);
-    return fmt::format("writes wait at most {} ms for a cut, but node {} took {} ms to answer",
-                       protocol::kMaxCutHoldDuration / kMillisecond, slowest_reply_.second,
-                       slowest_reply_.first / kMillisecond);
+    return fmt::format(
+        "a cut took over {} ms, the most that writes wait; node {} answered {} ms after the first",
+        protocol::kMaxCutHoldDuration / kMillisecond, slowest_reply_.second,
+        slowest_reply_.first / kMillisecond);
   }
 
   CutResult CollectPositions() {

@@ -58,7 +58,7 @@ void EntryFetch::AddEntries(const StreamPage& page) {
     const size_t byte_count = read.GetByteCount();
     const bool has_gap = !read.AddEntry(entry);
     added_bytes_ += read.GetByteCount() - byte_count;
-    if (has_gap) read.GetLogSearch().address = 0;
+    if (has_gap && read.source.log_address == 0) read.GetLogSearch() = {read.source.node};
     if (has_gap || !read.NeedsEntries()) reads_.erase(element);
   }
 }
@@ -89,7 +89,7 @@ LogFetch::LogFetch(std::span<SlotRead* const> reads)
   }
   address_ = std::ranges::min(
       reads | std::views::transform([](SlotRead* read) { return read->GetLogSearch().address; }));
-  if (address_ == 0) search_distance_ = kSegmentDistance;
+  if (!GetFirstRead().GetLogSearch().has_found_start) search_distance_ = kSegmentDistance;
 }
 
 StreamRequest LogFetch::MakeRequest(const StreamCaller& caller) const {
@@ -104,20 +104,24 @@ StreamRequest LogFetch::MakeRequest(const StreamCaller& caller) const {
 }
 
 void LogFetch::HandlePage(const StreamPage& page) {
-  if (search_distance_ != 0) return ContinueSearch(page);
-  if (is_retained_) SLOTKV_PROBE("client.retained_log_fetched");
-  if (!is_retained_) SLOTKV_PROBE("client.old_log_fetched");
-  AddEntries(page);
-  address_ = page.header.next_log_address;
-  if (!is_retained_) {
-    for (SlotRead* const read : reads_ | std::views::values)
-      read->GetLogSearch().address = address_;
+  const bool is_at_log_end = search_distance_ == 0 && page.header.next_log_address == 0;
+  if (search_distance_ != 0) {
+    ContinueSearch(page);
+  } else {
+    AddEntries(page);
+    address_ = page.header.next_log_address;
   }
-  const bool should_check_density = is_retained_ && std::exchange(is_first_page_, false);
-  if (address_ == 0 || (should_check_density && IsSparse(page.header.remaining_log_bytes))) {
-    reads_.clear();
+  if (is_retained_) {
+    SLOTKV_PROBE("client.retained_log_fetched");
+    if (IsSparse(page.header.remaining_log_bytes)) reads_.clear();
+    SkipToRetainedEntry();
+  } else {
+    SLOTKV_PROBE("client.old_log_fetched");
+    for (SlotRead* const read : reads_ | std::views::values) {
+      read->GetLogSearch() = {read->source.node, search_distance_ == 0 && !is_at_log_end, address_};
+    }
   }
-  if (is_retained_) SkipToRetainedEntry();
+  if (is_at_log_end) reads_.clear();
 }
 
 void LogFetch::ContinueSearch(const StreamPage& page) {

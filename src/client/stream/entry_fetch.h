@@ -53,7 +53,7 @@ class SlotFetch final : public EntryFetch {
 // are no longer retained.
 class LogFetch final : public EntryFetch {
  public:
-  // Requires: all or none of `reads` have a retained entry, and the same for a LogSearch address.
+  // Requires: all or none of `reads` have a retained entry, and the same for `has_found_start`.
   explicit LogFetch(std::span<SlotRead* const> reads);
 
   StreamRequest MakeRequest(const StreamCaller& caller) const override;
@@ -72,7 +72,6 @@ class LogFetch final : public EntryFetch {
   // cursors. The next page is from this far after `address_`.
   uint64_t search_distance_ = 0;
   bool is_search_narrowing_ = false;
-  bool is_first_page_ = true;
 };
 
 }  // namespace slotkv::client

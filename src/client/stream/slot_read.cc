@@ -53,7 +53,8 @@ void SlotRead::RecordFailure(Status status) {
 
 bool SlotRead::Finish() {
   item_.status = NeedsOtherSource() ? Status::kCursorExpired : status_;
-  const bool continues_search = NeedsEntries() && (!HasAdvanced() || item_.log_search.address != 0);
+  const bool continues_search =
+      NeedsEntries() && (!HasAdvanced() || item_.log_search.has_found_start);
   if (item_.status != Status::kOk || !continues_search) item_.log_search = {};
   if (item_.status != Status::kOk) return true;
   const bool has_advanced = HasAdvanced();

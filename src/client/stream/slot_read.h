@@ -27,6 +27,7 @@ class SlotRead {
   bool AddEntry(const StreamEntry& entry);
   // Leaves the rest to the next call.
   void Defer() { is_deferred_ = true; }
+  void Resume() { is_deferred_ = false; }
   // After kTimeout, it only defers.
   void RecordFailure(Status status);
   // Stores the result in the item. Returns whether it has advanced or failed.

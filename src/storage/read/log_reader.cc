@@ -20,8 +20,9 @@ std::optional<LogCursor> LogReader::FindLogCursor(SlotId slot, Sequence sequence
   if (entries.empty()) return std::nullopt;
   const Geometry& geometry = context_.geometry;
   const auto [frame, ordinal] = entries.front().front();
-  const uint64_t offset =
-      frame.offset - geometry.GetSegmentOffset(geometry.GetSegmentIndex(frame.offset));
+  const SegmentIndex index = geometry.GetSegmentIndex(frame.offset);
+  if (segments_.GetOrdinal(index) != ordinal) return std::nullopt;
+  const uint64_t offset = frame.offset - geometry.GetSegmentOffset(index);
   const uint64_t batch_offset = offset - std::min<uint64_t>(offset, geometry.max_batch_bytes);
   return LogCursor{MakeLogAddress(ordinal, batch_offset - batch_offset % geometry.block_bytes)};
 }

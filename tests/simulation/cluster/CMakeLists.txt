@@ -93,6 +93,7 @@ foreach(bug commit_on_one_offer entry_age_by_node_clock grant_ignores_own_log
 endforeach()
 
 include(forwarding_tests.cmake)
+include(stream_tests.cmake)
 include(table_tests.cmake)
 add_test(NAME ClusterSimulation.PassesSeedsWithSharedHost
          COMMAND slotkv-simulate --seed-count 10000 --scenario "leader outages, a shared host"

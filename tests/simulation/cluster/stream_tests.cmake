@@ -1,0 +1,9 @@
+# The planted bugs of change streams and cuts.
+slotkv_add_directed_bug_test(cut_ignores_hold_timeout none streams)
+slotkv_add_directed_bug_test(cut_ignores_new_epoch move_slots streams)
+slotkv_add_directed_bug_test(cut_includes_released_writes none streams)
+slotkv_add_directed_bug_test(cut_without_hold none streams)
+slotkv_add_directed_bug_test(position_skips_validation network_split streams)
+slotkv_add_directed_bug_test(stream_asks_only_leader move_slots "streams.*must stay available")
+slotkv_add_directed_bug_test(stream_ignores_recovery forced_recovery streams)
+slotkv_add_directed_bug_test(stream_skips_gap none streams)
