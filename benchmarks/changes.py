@@ -79,7 +79,8 @@ def measure_interference(deployment: Deployment, client: Any, table: Any) -> Ite
                     report[f"{kind}s"]["latency_us"]["p99"] for report in (alone, beside))
                 metrics[f"{kind} p99 alone us"] = alone_us
                 metrics[f"{kind} p99 ratio"] = beside_us / alone_us
-            yield Measurement(f"main job beside {name}, run {index}", deployment.describe(), metrics)
+            yield Measurement(f"main job beside {name}, run {index}", deployment.describe(),
+                              metrics)
 
 
 def measure_changes(deployment: Deployment) -> Iterator[Measurement]:

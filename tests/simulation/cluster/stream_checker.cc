@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/instrumentation.h"
+
 namespace slotkv::simulation {
 
 void StreamChecker::ResetSlot(SlotId slot, Instant start_time) {
@@ -18,19 +20,24 @@ void StreamChecker::AddChange(SlotId slot, const Change& change) {
   if (key == keys_.end()) return;
   std::vector<StreamedKey::Write>& writes = key->second.writes;
   WriteCount& count = counts_[key->first];
-  std::vector<size_t> indexes;
-  for (size_t index = count.minimum; index <= count.maximum && index < writes.size(); ++index) {
-    if (writes[index].value == change.value) indexes.push_back(index);
+  // The repair of a corrupt record logs the key's current value again.
+  const bool may_be_repair = change.value && CountRepairs() > initial_repair_count_;
+  std::vector<size_t> counts;  // Those that are possible after `change`.
+  for (size_t index = count.minimum; index <= std::min(count.maximum, writes.size()); ++index) {
+    if (may_be_repair && index > 0 && writes[index - 1].value == change.value) {
+      counts.push_back(index);
+    }
+    if (index < writes.size() && writes[index].value == change.value) counts.push_back(index + 1);
   }
-  if (indexes.empty() || key->second.slot != slot) {
+  if (counts.empty() || key->second.slot != slot) {
     return context_.Fail(
         fmt::format("sequence {} of slot {} sets key {} to {}, which is not its "
                     "write with an index from {} to {}",
                     change.sequence, slot, change.key, change.value.value_or("absent"),
                     count.minimum, count.maximum));
   }
-  if (indexes.size() == 1) writes[indexes.front()].is_streamed = true;
-  count = {indexes.front() + 1, indexes.back() + 1};
+  if (counts.front() == counts.back()) writes[counts.front() - 1].is_streamed = true;
+  count = {counts.front(), counts.back()};
 }
 
 void StreamChecker::CheckCompleteness(SlotId slot, Instant time) {
@@ -58,6 +65,10 @@ void StreamChecker::CheckCut(Instant start_time, Instant end_time) {
         fmt::format("in a cut, {} was visible {} ns before {} began", first_omitted.second,
                     (last_included.first - first_omitted.first).count(), last_included.second));
   }
+}
+
+uint64_t StreamChecker::CountRepairs() {
+  return instrumentation::GetProbeCounter("replication.record_rewritten");
 }
 
 Instant StreamChecker::GetOmittedTime(const StreamedKeys::value_type& key) {

@@ -45,11 +45,13 @@ class StreamChecker {
     size_t maximum = 0;
   };
 
+  static uint64_t CountRepairs();  // In all runs of this process.
   // Returns when the first write of `key` that certainly follows the cursor was visible.
   Instant GetOmittedTime(const StreamedKeys::value_type& key);
 
   RunContext& context_;
   StreamedKeys& keys_;
+  const uint64_t initial_repair_count_ = CountRepairs();
   std::map<std::string, WriteCount> counts_;
 };
 
