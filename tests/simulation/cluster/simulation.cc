@@ -286,9 +286,14 @@ class Simulation {
 
   void FinishStreams() {
     stream_workload_->Stop();
-    if (!WaitUntil([this] { return stream_workload_->IsIdle(); }, kLivenessTimeout) &&
-        !context_.HasFailed()) {
-      context_.Fail("without faults, a consumer cannot read the changes up to a cut");
+    // The time for a backlog depends on the sizes of the logs, so the limit is on each advance.
+    while (!stream_workload_->IsIdle() && !context_.HasFailed()) {
+      const auto has_progressed = [this, advance_count = stream_workload_->GetAdvanceCount()] {
+        return stream_workload_->IsIdle() || stream_workload_->GetAdvanceCount() > advance_count;
+      };
+      if (!WaitUntil(has_progressed, kLivenessTimeout) && !context_.HasFailed()) {
+        context_.Fail("without faults, a consumer cannot read the changes up to a cut");
+      }
     }
   }
 

@@ -122,6 +122,7 @@ class StreamWorkload::Consumer {
     for (const ChangeItem& item : items_) cursors.push_back(item.cursor);
     const bool has_short_timeout = workload_.is_running_ && context_.random.DrawBool(0.2);
     ReadChanges(client_, options_, items_, has_short_timeout ? 100ms : 6s);
+    if (!std::ranges::equal(items_, cursors, {}, &ChangeItem::cursor)) ++workload_.advance_count_;
     for (const ChangeItem& item : items_) {
       const SlotId slot = item.cursor.slot;
       if (item.status == Status::kCursorExpired) {

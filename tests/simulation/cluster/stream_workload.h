@@ -21,6 +21,8 @@ class StreamWorkload {
   // Each consumer then takes a last cut, and reads the changes up to it.
   void Stop() { is_running_ = false; }
   bool IsIdle() const { return std::ranges::none_of(consumers_, &BlockingClient::IsRunning); }
+  // Counts the calls that have advanced a cursor.
+  uint64_t GetAdvanceCount() const { return advance_count_; }
 
  private:
   class Consumer;
@@ -39,6 +41,7 @@ class StreamWorkload {
   StreamedKeys keys_;
   std::vector<StreamedKeys::iterator> idle_keys_;
   uint64_t write_count_ = 0;
+  uint64_t advance_count_ = 0;
   bool is_running_ = false;
   NativeClient writer_;
   std::deque<BlockingClient> consumers_;
