@@ -47,7 +47,7 @@ def measure_speed(deployment: Deployment, client: Any, table: Any) -> Iterator[M
         times = time_calls(partial(verify_changes, table, since, row_count), REPEAT_COUNT)
         yield Measurement(f"read_changes, {row_count} rows", settings,
                           {**times, CHANGE_RATE: 1000 * row_count / times["ms"]})
-    yield Measurement("take_cut", settings, time_calls(client.take_cut, 20))
+    yield Measurement("take_cut", settings, {**time_calls(client.take_cut, 20)})
 
 
 def measure_interference(deployment: Deployment, client: Any, table: Any) -> Iterator[Measurement]:
