@@ -37,3 +37,5 @@ The first placement took 7 ms for 200 nodes and 96 ms for 1,000, on a busy machi
   left at most 497 bytes in 11 rejoins. A copy that takes longer than that still fragments its range,
   until the range is next reconfigured as a whole. The bound is 16,384 ranges. See
   [migration.md](../replication/migration.md) for the later rule.
+
+The first placement has since become [a ring](replica-ring.md). Repairs, drains and small rebalances still work as above.
