@@ -3,7 +3,9 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <bitset>
 
+#include "base/check.h"
 #include "base/instrumentation.h"
 #include "base/throw_error.h"
 #include "client/core/batch_access.h"
@@ -48,6 +50,8 @@ bool PartCapture::Advance() {
     checkpoint_time_ = GetTime() + kCheckpointInterval;
   }
   if (GetTime() >= sweep_time_) {
+    // CoverCut() can leave reads unfinished. Two reads of one slot would reorder its changes.
+    stream_reads_.clear();
     next_swept_slot_ = 0;
     sweep_start_time_ = GetTime();
     sweep_time_ = Instant::max();
@@ -139,6 +143,9 @@ void PartCapture::FindChangedSlots() {
 }
 
 uint64_t PartCapture::ReadStreams() {
+  std::bitset<kSlotCount> read_slots;
+  for (const ChangeItem& item : stream_reads_) read_slots.set(item.cursor.slot);
+  SLOTKV_CHECK(read_slots.count() == stream_reads_.size(), "stream_reads_ repeats a slot");
   const std::vector<protocol::TableId>& table_ids = output_.GetTableIds();
   ReadChanges(client_, {table_ids.size() == 1 ? protocol::EncodeRowKeyPrefix(table_ids[0]) : ""},
               stream_reads_);
