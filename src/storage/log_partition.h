@@ -111,8 +111,9 @@ class LogPartition final : public Partition, public RecordSource {
   }
 
  private:
+  // Unlike a scan, a change stream must keep up with the writers, or the cleaner overtakes it.
   static IoClass GetIoClass(ReadPriority priority) {
-    return priority == ReadPriority::kClient ? IoClass::kScan : IoClass::kRejoin;
+    return priority == ReadPriority::kClient ? IoClass::kCatchUp : IoClass::kRejoin;
   }
   void Poll();
   // Ends the log's current segment early if it is due for scrubbing or has corrupt bytes.

@@ -61,7 +61,7 @@ struct LogCursor {
   uint32_t batch_bytes = 0;  // The size of the group commit at `address`, or zero if unknown.
 };
 
-// A read for a client yields to lookups, catch-up and cleaning.
+// A read for a client is paced like the copy of a slot.
 enum class ReadPriority : uint8_t { kReplication, kClient };
 
 struct SlotEntry {
