@@ -183,7 +183,8 @@ void Catalog::EndJob(WriterToken token, bool is_finished) {
        .input_id = job->input_id,
        .end_version = state_.version,
        .is_finished = is_finished,
-       .table_name_hash = table != nullptr ? ComputeChecksum(table->definition.name) : 0});
+       .table_name_hash = table != nullptr ? ComputeChecksum(table->definition.name) : 0,
+       .part = job->part});
   state_.jobs.erase(job);
   state_.revocation_version = state_.version;
 }

@@ -107,9 +107,15 @@ bool IsOvertaken(const BeginJob& command, const ConflictFilter& conflicts, const
     return job.token > command.start_version && conflicts(job) &&
            !SLOTKV_PLANTED_BUG("paused_run_replaces_its_successor");
   };
+  // The part that begins first ends the jobs of an earlier restore on behalf of all parts.
+  const auto was_ended_by_other_part = [&](const EndedJob& job) {
+    const JobRecord* const successor = catalog.FindJob(job.end_version);
+    return successor != nullptr && IsSameRestore(*successor, command) &&
+           successor->part != command.part;
+  };
   const auto has_ended_since = [&](const EndedJob& job) {
     return job.end_version > command.start_version && conflicts(job) &&
-           !SLOTKV_PLANTED_BUG("paused_run_follows_its_successor");
+           !was_ended_by_other_part(job) && !SLOTKV_PLANTED_BUG("paused_run_follows_its_successor");
   };
   return catalog.GetForgottenJobVersion() > command.start_version ||
          std::ranges::any_of(catalog.GetJobs(), has_begun_since) ||

@@ -173,6 +173,24 @@ TEST_F(JobRulesTest, PartsOfARestoreFinishTogether) {
   EXPECT_EQ(Execute(FinishJob{first}).status, kOk);
 }
 
+TEST_F(JobRulesTest, PartsThatStartTogetherAllReplaceAnEarlierRestore) {
+  Execute(StartRestore(7));
+  const BeginJob paused_run = StartRestore(7);
+  const CatalogVersion revocation_version = catalog_.GetVersion() + 1;
+  uint32_t index = 0;
+  for (BeginJob command : {StartRestore(7), StartRestore(7), StartRestore(7)}) {
+    command.part = {index++, 3};
+    EXPECT_EQ(Execute(command).status, kOk);
+    EXPECT_EQ(awaited_barrier_version_, revocation_version);
+  }
+  for (BeginJob repetition : {StartRestore(7), StartRestore(7), StartRestore(7)}) {
+    repetition.part = {--index, 3};
+    EXPECT_EQ(Execute(repetition).status, kOk);
+    EXPECT_EQ(awaited_barrier_version_, catalog_.GetVersion());
+  }
+  EXPECT_EQ(Execute(paused_run).status, kSuperseded);
+}
+
 TEST_F(JobRulesTest, RestoreReplacesThoseOfItsNameExceptItsOtherParts) {
   struct TestCase {
     std::string job_name;
