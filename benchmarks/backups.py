@@ -53,7 +53,7 @@ def measure_backups(deployment: Deployment) -> Iterator[Measurement]:
         full, increment = directory / "full", directory / "increment"
         table = client.import_batches("items", [rows])
         table.get_rows(np.arange(row_count))  # Fills the leaders' caches.
-        for part_count in (1, 2, 4):
+        for part_count in (4, 2, 1):  # The last leaves the whole dump in one file.
             yield measure_rate("dump", "dump", full, "--table=items", "--overwrite",
                                part_count=part_count)
         yield measure_rate("export", "export", "--table=items", "--overwrite",

@@ -342,7 +342,7 @@ CASES = {
     "backups": Case(
         "Dumps, increments and restores in 1 to 4 parts, and the main job's p99 beside a dump",
         Shape("ranking_memory", 1_000_000, disk_to_data_ratio=8), ["slotkv"], measure_backups,
-        ROW_RATE),
+        ROW_RATE, metric_index=2),
     "bulk_load": Case(
         "The main job at 150 k lookups/s beside a bulk load and a bulk delete",
         Shape("ranking_memory", 3_000_000, disk_to_data_ratio=4), ["slotkv"], measure_bulk_load,

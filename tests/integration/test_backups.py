@@ -221,6 +221,10 @@ def test_restored_tables_appear_together_and_whole(cluster, tmp_path):
         client.put(b"key", b"value")
 
         assert b"once its other parts" in cluster.run_cli("restore", path, "--part=0/2").stdout
+        result = cluster.run_cli("dump", tmp_path / "all.dump")
+        assert all(f"Omitting table {name}@" in result.stderr for name in names)
+        result = cluster.run_cli("restore", "--check", tmp_path / "all.dump")
+        assert b"has %d records" % (3 * (len(ids) + 1) + 1) in result.stdout
         paused_part = start_cli(cluster, "restore", path, "--part=1/2", "--max-rate=20")
         wait_until(lambda: len(list(client.scan_keys(prefix=b"slotkv:checkpoint:"))) == 2)
         paused_part.send_signal(signal.SIGSTOP)

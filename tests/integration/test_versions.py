@@ -153,5 +153,6 @@ def test_dump_has_the_version_that_is_live_at_its_cut(cluster, tmp_path):
     for command in commands:
         assert "Resuming after" in cluster.run_cli(*command, "--resume").stderr
     for command in commands:
+        cluster.run_cli("table", "drop", "items", "--all-versions")
         cluster.run_cli("restore", command[1], "--table=items")
         export_table(cluster, tmp_path, "items").assert_contents(IDS, NEW_ROWS)
