@@ -113,6 +113,9 @@ def measure_ranking_mixed(deployment: Deployment) -> Iterator[Measurement]:
         yield from runner.measure_workload("main job", base)
         yield from runner.measure_workload("beside batches of 5,000", base, reader.override(
             batch_min_size=5000, batch_size=5000, rate=50_000))
+        yield from runner.measure_workload(
+            "beside a closed loop of uniform batches of 5,000", base, reader.override(
+                batch_min_size=5000, batch_size=5000, zipf_exponent=0, rate=0, connections=4))
 
         large = create_row_generator(base, 1, LARGE_ROWS)
         large.execute("load")
@@ -123,6 +126,11 @@ def measure_ranking_mixed(deployment: Deployment) -> Iterator[Measurement]:
         writer = create_row_generator(base, 2, SECOND_TABLE).override(state="")
         yield from runner.measure_workload("beside write bursts", base,
                                            writer.override(rate=20_000))
+        yield from runner.measure_workload(
+            "beside write bursts with deletes and expiry", base,
+            writer.override(rate=20_000, delete_share=0.2, time_to_live_seconds=1))
+        yield from runner.measure_workload("beside a table load at low priority, like an import",
+                                           base, writer.override(rate=0, write_priority="low"))
         yield from runner.measure_workload("beside a table load", base, writer.override(rate=0))
         writer.execute("delete")
 

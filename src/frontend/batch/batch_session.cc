@@ -288,6 +288,7 @@ size_t BatchSession::ProcessGets(std::string_view items) {
   }
   if (is_direct) WriteLargeValue(item_index_ + count - 1, stage.lookups[count - 1].value);
   core_.GetStats().read_key_count.Add(count);
+  connection_.GetFlowControl().YieldIfLargeRead(header_.item_count);
   item_index_ += count;
   stage.size = 0;
   return count == 0 ? 0 : stage.end_offsets[count - 1];

@@ -14,6 +14,8 @@ using enum MemoryPriority;
 constexpr Duration kRequestMemoryTimeout = std::chrono::seconds(5);
 // Closing a forwarding link loses the replies of many clients, so its node must have failed.
 constexpr Duration kPeerProgressTimeout = std::chrono::seconds(2);
+// A smaller read takes about one slice, so it delays others no more than a pipeline does.
+constexpr size_t kMinLargeReadKeyCount = 400;
 
 size_t ClampBytes(int64_t bytes, size_t min_bytes, size_t max_bytes) {
   return std::clamp<int64_t>(bytes, min_bytes, max_bytes);
@@ -44,6 +46,12 @@ size_t FlowControl::GetDrainingBytes() const {
 size_t FlowControl::GetWriteGroupLimit() const {
   return ClampBytes(static_cast<int64_t>(GetBacklogLimit() - GetBacklogBytes()), 0,
                     limits_.small_bytes);
+}
+
+void FlowControl::YieldIfLargeRead(size_t key_count) {
+  if (key_count < kMinLargeReadKeyCount) return;
+  has_large_read_in_slice_ = true;
+  slice_work_ += kSliceWork;
 }
 
 bool FlowControl::AdmitStep(size_t bytes) {
@@ -154,7 +162,7 @@ size_t FlowControl::ComputeReceiveLimit() {
 
 void FlowControl::BeginSlice() {
   is_in_slice_ = true;
-  has_written_in_slice_ = is_request_waiting_ = false;
+  has_written_in_slice_ = has_large_read_in_slice_ = is_request_waiting_ = false;
   slice_work_ = 0;
 }
 
@@ -219,6 +227,7 @@ io::WorkClass FlowControl::SelectWorkClass() const {
   if (is_throttled_) return io::WorkClass::kMaintenance;
   if (is_reader_) return io::WorkClass::kRead;
   if (has_written_in_slice_ || is_request_waiting_) return io::WorkClass::kCommit;
+  if (has_large_read_in_slice_) return io::WorkClass::kTransfer;
   if (stall_ == Stall::kYield) return io::WorkClass::kRead;
   // Each socket absorbs megabytes of replies, behind which commits must not queue.
   const bool has_large_replies = connection_.GetStream().GetOutputBytes() > limits_.small_bytes ||

@@ -40,6 +40,10 @@ class FlowControl final : public RequestBudget {
   // paces its writes, and rises with the load of any of their replicas
   // (journal/decisions/frontend/write-pacing.md).
   void SetThrottled(bool is_throttled) { is_throttled_ = is_throttled; }
+  // Call it after each stage of a read of `key_count` keys. A large read then ends its slice, and
+  // continues behind the small reads and the commits of other connections
+  // (journal/decisions/frontend/large-reads.md).
+  void YieldIfLargeRead(size_t key_count);
   bool AdmitStep(size_t bytes) override;
   bool AdmitWrite(size_t bytes) override;
   bool AdmitWriteMemory(size_t bytes) override;
@@ -124,6 +128,7 @@ class FlowControl final : public RequestBudget {
   bool is_throttled_ = false;
   bool has_unordered_reads_ = false;
   bool has_written_in_slice_ = false;
+  bool has_large_read_in_slice_ = false;
   bool is_reader_ = false;       // Its last slice had no write and left little input.
   bool is_socket_full_ = false;  // As of the last PollOutput(), until the output has drained.
   bool is_reading_ahead_ = false;

@@ -181,7 +181,7 @@ size_t ReadPath::ResolveStage(RequestContext& context, const replication::ReadTi
       bytes += lookup.value.size();
     } else if (lookup.result == Lookup::Result::kAbsent) {
       lookup.value = {};
-    } else if (reader_.IsCongested()) {
+    } else if (reader_.IsCongested(stage_.is_bulk)) {
       if (count == 0) context.SetStall(Stall::kFlashQueue);
       break;
     } else {

@@ -53,7 +53,7 @@ class ReadPath {
   const replication::ReadAuthority& GetAuthority() const { return authority_; }
   ReadWaiters& GetWaiters() { return waiters_; }
   HedgeReporter& GetHedgeReporter() { return hedge_reporter_; }
-  bool IsFlashCongested() const { return reader_.IsCongested(); }
+  bool IsFlashCongested() const { return reader_.IsCongested(/*is_bulk=*/false); }
   // The stage is empty between the calls of sessions.
   ReadStage& GetStage() { return stage_; }
 

@@ -32,6 +32,7 @@ class MultiRead {
   ~MultiRead();
 
   size_t GetCommandSize() const { return command_size_; }
+  size_t GetKeyCount() const { return item_count_; }
   bool IsStreaming() const { return is_streaming_; }
   // Adds the next keys to `stage`, and returns the offset at which they begin.
   size_t FillStage(std::string_view command, ReadStage& stage) const;

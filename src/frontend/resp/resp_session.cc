@@ -297,6 +297,7 @@ size_t RespSession::ContinueMultiRead(std::string_view input) {
   const size_t offset = multi_read_->FillStage(input, stage);
   if (stage.size > 0) {
     multi_read_->SetOffset(ExecuteStage(offset));
+    connection_.GetFlowControl().YieldIfLargeRead(multi_read_->GetKeyCount());
     return 0;
   }
   if (!AdmitSerialCommand()) return 0;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <atomic>
 #include <list>
+#include <tuple>
 #include <utility>
 
 #include "base/arena.h"
@@ -60,6 +61,10 @@ struct Waiter {
   uint32_t tag;
 };
 
+// The lookups of one record share a read. A small lookup does not join a bulk read, which may have
+// thousands of others before it.
+using ReadId = std::tuple<RecordSource*, uint64_t /*offset*/, bool /*is_bulk*/>;
+
 // One read of a record. Afterwards it is the task that reports the result to the owner core.
 struct FlashRead final : io::Task {
   void Run() override {
@@ -76,7 +81,7 @@ struct FlashRead final : io::Task {
     is_reported.store(true, std::memory_order_release);
   }
 
-  std::pair<RecordSource*, uint64_t> GetRecordId() const { return {source, location.offset}; }
+  ReadId GetId() const { return {source, location.offset, is_bulk}; }
 
   RecordSource* source = nullptr;
   PartitionIndex* index = nullptr;
@@ -129,7 +134,9 @@ class alignas(kCacheLineBytes) CoreReader final : public Reader {
   void ReadFromFlash(const Lookup& lookup, FlashReadHandler& handler, uint32_t tag) override {
     const size_t partition = protocol::GetPartitionIndex(lookup.slot, context_.partitions.size());
     RecordSource* const source = context_.partitions[partition];
-    const auto [found, is_new] = reads_by_record_.try_emplace({source, lookup.location.offset});
+    const bool is_bulk = handler.IsBulk() || lookup.location.size >= kMinBulkRecordBytes;
+    const auto [found, is_new] =
+        reads_by_id_.try_emplace({source, lookup.location.offset, is_bulk});
     if (is_new) {
       const ReadIterator read = read_pool_.AppendTo(reads_);
       read->source = source;
@@ -140,8 +147,8 @@ class alignas(kCacheLineBytes) CoreReader final : public Reader {
       read->generation = source->GetGeneration(lookup.location.offset);
       read->segment_epoch = scope_epoch_;
       found->second = read;
-      read->is_bulk = handler.IsBulk() || lookup.location.size >= kMinBulkRecordBytes;
-      (read->is_bulk ? unstarted_bulk_reads_ : unstarted_reads_).Push(read);
+      read->is_bulk = is_bulk;
+      (is_bulk ? unstarted_bulk_reads_ : unstarted_reads_).Push(read);
     }
     *waiter_pool_.AppendTo(found->second->waiters) = {&handler, tag};
     ++waiter_count_;
@@ -158,7 +165,10 @@ class alignas(kCacheLineBytes) CoreReader final : public Reader {
     };
   }
 
-  bool IsCongested() const override { return waiter_count_ >= congestion_count_; }
+  bool IsCongested(bool is_bulk) const override {
+    return waiter_count_ >=
+           (is_bulk ? congestion_count_ - congestion_count_ / 2 : congestion_count_);
+  }
 
   const ReaderStats& GetStats() const override { return stats_; }
 
@@ -258,7 +268,7 @@ class alignas(kCacheLineBytes) CoreReader final : public Reader {
     read->value = status.ok() ? ParseValue(*read) : std::nullopt;
     read->is_reported.store(false, std::memory_order_relaxed);
     if (read->is_bulk) bulk_bytes_ -= RoundUp(read->buffer.size(), kPageBytes);
-    reads_by_record_.erase(read->GetRecordId());
+    reads_by_id_.erase(read->GetId());
     std::list<FlashRead> completed;
     completed.splice(completed.end(), reads_, read);
     ReleaseSegments();
@@ -320,7 +330,7 @@ class alignas(kCacheLineBytes) CoreReader final : public Reader {
   FifoQueue<ReadIterator> unstarted_reads_;
   FifoQueue<ReadIterator> unstarted_bulk_reads_;
   size_t bulk_bytes_ = 0;  // The buffers of the bulk reads in progress.
-  absl::flat_hash_map<std::pair<RecordSource*, uint64_t>, ReadIterator> reads_by_record_;
+  absl::flat_hash_map<ReadId, ReadIterator> reads_by_id_;
   std::list<FlashRead> reports_;  // Sent to other cores.
   size_t report_bytes_ = 0;
   ListPool<FlashRead> read_pool_;

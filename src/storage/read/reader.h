@@ -71,8 +71,9 @@ class Reader {
   virtual Callback<void()> RetainLocations() = 0;
 
   // Returns whether so many flash reads are queued that callers should start no new requests. Each
-  // one beyond that takes about 200 bytes outside ReaderContext::memory_bytes.
-  virtual bool IsCongested() const = 0;
+  // one beyond that takes about 200 bytes outside ReaderContext::memory_bytes. Bulk requests stop
+  // earlier, so that they never congest the reader for the others.
+  virtual bool IsCongested(bool is_bulk) const = 0;
 
   virtual const ReaderStats& GetStats() const = 0;
 

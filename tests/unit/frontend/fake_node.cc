@@ -86,7 +86,7 @@ class FakeNode::FakeCore final : public storage::Reader,
     return [this] { --node_.retention_count; };
   }
 
-  bool IsCongested() const override { return node_.is_flash_congested; }
+  bool IsCongested(bool /*is_bulk*/) const override { return node_.is_flash_congested; }
   const storage::ReaderStats& GetStats() const override { return stats_; }
 
   const protocol::TableView& GetTables() const override { return node_.tables; }

@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 
 #include "frontend/connection/memory_limits.h"
+#include "io/loop/scheduler.h"
 #include "protocol/slot_hash.h"
 #include "tests/unit/frontend/fixture.h"
 
@@ -83,6 +84,34 @@ TEST_P(IsolationTest, WritesOfALeaderWithoutSupportLeaveTheWindowOpen) {
   world_.RunFor(100ms);
   EXPECT_EQ(GetNode().submitted_writes.size(), 100);
   EXPECT_EQ(GetStatistic("write_bytes_in_flight"), 0);
+}
+
+TEST_P(IsolationTest, OnlyALargeReadLeavesTheClassOfReads) {
+  GetNode().entries["a"] = {"1"};
+  server_process_->GetMachine().SetMaxTaskTimeStep(1us);
+  const auto sum_transfer_durations = [&] {
+    Duration duration{};
+    for (io::EventLoop* const loop : server_process_->GetServingLoops()) {
+      duration += loop->GetScheduler().GetClassDuration(io::WorkClass::kTransfer);
+    }
+    return duration;
+  };
+  TestClient& client = Connect();
+  const auto measure_transfer_duration = [&](uint32_t frame_count, size_t key_count) {
+    const Duration first_duration = sum_transfer_durations();
+    for (uint32_t tag = 0; tag < frame_count; ++tag) client.Send(EncodeGets(tag, {key_count, "a"}));
+    for (uint32_t tag = 0; tag < frame_count; ++tag) {
+      EXPECT_THAT(
+          client.ReadResults(tag, key_count),
+          testing::Each(testing::Pair(testing::_, KeyResult{protocol::KeyStatus::kOk, "1"})));
+    }
+    world_.RunFor(1ms);
+    return sum_transfer_durations() - first_duration;
+  };
+  measure_transfer_duration(1, 1);  // A new connection begins as a transfer.
+  EXPECT_EQ(measure_transfer_duration(20, 100), 0ns);
+  EXPECT_GT(measure_transfer_duration(1, 2000), 0ns);
+  EXPECT_EQ(measure_transfer_duration(1, 100), 0ns);
 }
 
 TEST_P(IsolationTest, MultiGetWaitsForTheFlashQueue) {

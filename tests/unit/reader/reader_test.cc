@@ -102,7 +102,9 @@ class ReaderTest : public testing::TestWithParam<uint32_t>, RecordSource, public
     EXPECT_TRUE(results_.emplace(tag, value).second);
     if (on_result_) on_result_(tag);
   }
+  bool IsBulk() const override { return is_bulk_; }
 
+  bool is_bulk_ = false;
   SimulatedDevice device_{GetParam()};
   TestIndex index_{8 * kMiB};
   EpochDomain segment_domain_{2};
@@ -153,11 +155,36 @@ TEST_P(ReaderTest, LookupCountsAsAHitButPrefetchDoesNot) {
 TEST_P(ReaderTest, ConcurrentMissesShareOneReadAndCongestTheReader) {
   Put(1, "value");
   for (uint32_t tag = 0; tag < 1000; ++tag) StartGet(kOtherCore, 1, tag);
-  EXPECT_TRUE(readers_[kOtherCore]->IsCongested());
+  EXPECT_TRUE(readers_[kOtherCore]->IsCongested(/*is_bulk=*/false));
   WaitForResults(1000);
   EXPECT_THAT(results_, testing::Each(testing::Pair(testing::_, "value")));
   EXPECT_EQ(readers_[kOtherCore]->GetStats().flash_read_count.Get(), 1);
-  EXPECT_FALSE(readers_[kOtherCore]->IsCongested());
+  EXPECT_FALSE(readers_[kOtherCore]->IsCongested(/*is_bulk=*/false));
+}
+
+TEST_P(ReaderTest, BulkLookupsLeaveRoomForSmallOnes) {
+  Put(1, "value");
+  is_bulk_ = true;
+  uint32_t count = 0;
+  while (!readers_[kOtherCore]->IsCongested(/*is_bulk=*/true)) StartGet(kOtherCore, 1, count++);
+  EXPECT_FALSE(readers_[kOtherCore]->IsCongested(/*is_bulk=*/false));
+  WaitForResults(count);
+}
+
+TEST_P(ReaderTest, SmallLookupOvertakesAQueuedBulkReadOfItsRecord) {
+  constexpr uint32_t kBulkCount = 1000;
+  for (uint32_t id = 0; id < kBulkCount; ++id) Put(id, "value");
+  is_bulk_ = true;
+  for (uint32_t id = 0; id < kBulkCount; ++id) StartGet(kOtherCore, id, id);
+  is_bulk_ = false;
+  StartGet(kOtherCore, kBulkCount - 1, kBulkCount);
+  size_t position = 0;
+  on_result_ = [&](uint32_t tag) {
+    if (tag == kBulkCount) position = results_.size();
+  };
+  WaitForResults(kBulkCount + 1);
+  EXPECT_LT(position, kBulkCount / 2);
+  EXPECT_THAT(results_, testing::Each(testing::Pair(testing::_, "value")));
 }
 
 TEST_P(ReaderTest, ReadsWaitForBuffers) {

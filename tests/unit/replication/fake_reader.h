@@ -27,7 +27,7 @@ class FakeReader final : public storage::Reader {
   Callback<void()> RetainLocations() override {
     return [] {};
   }
-  bool IsCongested() const override { return false; }
+  bool IsCongested(bool /*is_bulk*/) const override { return false; }
   const storage::ReaderStats& GetStats() const override { return stats_; }
   void BeginScope() override {}
   void EndScope() override {}
