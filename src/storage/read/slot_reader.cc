@@ -23,6 +23,18 @@ IoClass GetIoClass(const ScanQuery& query) {
   return query.is_urgent ? IoClass::kRejoin : IoClass::kCatchUp;
 }
 
+// Returns the limit on the total size of the records of one step.
+size_t GetMaxStepBytes(const ScanQuery& query, const Geometry& geometry) {
+  // A step for expired keys passes on no value, so only the quota limits its parallel reads.
+  if (query.expired_by_ms != 0) return SIZE_MAX;
+  const size_t bytes = std::min<size_t>(query.is_urgent ? kMaxUrgentScanBytes : kMaxScanBytes,
+                                        geometry.max_record_bytes);
+  if (query.includes_values || query.max_put_bytes == SIZE_MAX) return bytes;
+  // A SCAN runs one step at a time, which should fill the device's queue. Until a record is read,
+  // all of it counts against `max_put_bytes`, and reaching that limit would end the page.
+  return std::max(bytes, query.max_put_bytes / 8 * 7);
+}
+
 bool Matches(const ScanQuery& query, std::string_view key) {
   return key.size() <= query.max_key_size && key.starts_with(query.key_prefix);
 }
@@ -152,12 +164,7 @@ std::vector<Location> SlotReader::Select(Scan& scan) const {
   }
   std::ranges::sort(hashes);
   ExtentReader::Quota quota(context_);
-  // A step for expired keys passes on no value, so only the quota limits its parallel reads.
-  const size_t max_bytes =
-      query.expired_by_ms != 0
-          ? SIZE_MAX
-          : std::min<size_t>(query.is_urgent ? kMaxUrgentScanBytes : kMaxScanBytes,
-                             context_.geometry.max_record_bytes);
+  const size_t max_bytes = GetMaxStepBytes(query, context_.geometry);
   size_t total_bytes = 0;
   size_t put_bytes = 0;
   const auto get_put_size = [&](size_t size) {
