@@ -43,8 +43,18 @@ These are computed from the planner's maps for 200 nodes in 10 racks.
 The costs are a repair that takes 2.2 times as long, and 6% more messages per batch of lookups. The partition of a slot is unchanged, and so are hot partitions and restarts.
 The last row is why `rebalance --regroup` exists: inserting one node into a balanced ring shifts many replica sets, so small changes keep moving the minimum instead.
 
-On [48 machines](../../measurements/cluster/separate-machines-0.4.0.md), the servers sent 0.95 to 1.26 TCP segments per lookup instead of 1.52 to 1.61. **The ring's effect on the
-CPU time of a single update was not measured.** `fleet_machine` cannot show it, since its three nodes have two peers either way.
+On [48 machines](../../measurements/cluster/separate-machines-0.4.0.md), the servers sent 0.95 to 1.26 TCP segments per lookup instead of 1.52 to 1.61.
+
+`fleet_machine` cannot show the ring's gain, since its three nodes have two peers either way. These are 24 1-core nodes on an idle 32-vCPU VM with `read_mode = "lease"`, in three alternating
+runs of 2.4 s. Only the placement differs.
+
+| | Before | Ring |
+|---|---|---|
+| Busy us per single update, at 1/16 of a machine's load per core | 159, 170, 151 | 104, 115, 124 |
+| Its disk KB | 5.9, 5.9, 5.4 | 6.0, 5.8, 5.8 |
+| Busy us per update in the main job, at 150,000 lookups/s | 112, 107, 117 | 89, 81, 80 |
+| Its update p99, ms | 14.7, 16.1, 15.1 | 15.7, 15.1, 15.9 |
+| Its lookup p99, us | 483, 498, 444 | 475, 432, 436 |
 
 ## What failed
 
@@ -58,4 +68,4 @@ CPU time of a single update was not measured.** `fleet_machine` cannot show it, 
 ## The partition count
 
 It stays at 16 for now. An earlier experiment gave 65 us per update at the rate of 16 partitions and 27 us at that of 4, a difference of 0.4 of a machine's 64 cores. The count is permanent, and 4 would
-make the index's recovery take 25 s instead of 6. Eight is the proposed compromise, and is unmeasured.
+make the index's recovery take 25 s instead of 6. Eight is the proposed compromise: at its rate per core an update [takes 41 to 56 us and under 3 KB](../client/write-delay-trial.md).
