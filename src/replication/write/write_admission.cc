@@ -425,6 +425,10 @@ WriteDecision WriteAdmission::DecideWrite(Replica* replica, WriteOperation& oper
   // of a job repeats the request IDs with its own token.
   if (decision.action != Action::kAppend) return decision;
   if (const KeyStatus status = CheckCatalog(operation); status != KeyStatus::kOk) {
+    // A rollback ends kTableReplaced, so that refusal needs the checks of a read.
+    if (status == KeyStatus::kTableReplaced && !ConfirmClock(operation, route)) {
+      return HoldForClock(replica->slot);
+    }
     return {Action::kFinish, status};
   }
   if (protocol::HasExpiryTime(operation.mutations)) AssignExpiryTime(*replica, operation, now);
