@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cstddef>
 #include <span>
 
@@ -55,7 +56,8 @@ inline void PrefetchForAppend(std::span<const char> free_space, size_t size) {
 // hardware does not follow so slow a stream, and a store that misses delays all later stores.
 template <typename T>
 void PrefetchNextElements(std::span<T> elements, size_t index) {
-  constexpr size_t kDistance = 4 * kCacheLineBytes / sizeof(T) + 1;
+  constexpr size_t kElementBytes = sizeof(std::array<T, 1>);
+  constexpr size_t kDistance = 4 * kCacheLineBytes / kElementBytes + 1;
   PrefetchLine<Access::kWrite>(elements.data() + std::min(index + kDistance, elements.size()));
 }
 
