@@ -21,6 +21,8 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [The Python client](decisions/client/python-client.md)
 - [The PyTorch module and bfloat16](decisions/client/pytorch.md)
 - [When the client chooses among replicas by itself](decisions/client/replica-choice.md)
+- [Reaching a node whose client port does not answer](decisions/client/tunnels.md)
+- [Recognizing a fast open loop of writes](decisions/client/write-delay-trial.md)
 
 ### decisions/clocks
 
@@ -37,6 +39,7 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [Costs that grew with the cluster](decisions/control/control-plane-scaling.md)
 - [An etcd that is slow, full, rebuilt or on one host](decisions/control/etcd-faults.md)
 - [Heartbeats and failure detection](decisions/control/failure-detection.md)
+- [Suspending only for delays that requests meet](decisions/control/false-suspensions.md)
 - [Failing over sooner](decisions/control/fast-failover.md)
 - [Moving leaders off an overloaded node](decisions/control/leader-balancing.md)
 - [Confirming each slot map by a quorum of nodes](decisions/control/map-confirmation.md)
@@ -44,6 +47,8 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [Slots with two voters beyond a partition](decisions/control/partitions.md)
 - [Placement and the size of the map](decisions/control/placement.md)
 - [Registration: batches, duplicates and removed nodes](decisions/control/registration.md)
+- [Outages that remain, and two that ended](decisions/control/remaining-outages.md)
+- [Few peers per core: replicas on a ring](decisions/control/replica-ring.md)
 - [Judging a node by its delay](decisions/control/slow-nodes.md)
 - [Suspending a full, slow or trailing voter](decisions/control/suspension.md)
 
@@ -55,6 +60,7 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [Dedicating cores to writes](decisions/frontend/dedicated-cores.md)
 - [When a loop polls, and how loops exchange tasks](decisions/frontend/event-loop.md)
 - [Nodes that forward the keys of a get](decisions/frontend/forwarding.md)
+- [Large reads yield to small ones](decisions/frontend/large-reads.md)
 - [Probe the client before a late pipeline runs](decisions/frontend/late-pipeline-probe.md)
 - [Monitoring](decisions/frontend/monitoring.md)
 - [Read keys of any slots over RESP](decisions/frontend/multi-slot-reads.md)
@@ -74,15 +80,18 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 
 ### decisions/replication
 
+- [The cost of a batched update: whole windows on busy cores, and cache misses](decisions/replication/batched-update-cost.md)
 - [Catch-up that converges](decisions/replication/catch-up.md)
 - [A commit window that synchronous writers do not pay for](decisions/replication/commit-window.md)
 - [One cache line per slot, one buffer per core, and shorter tasks](decisions/replication/compact-replicas.md)
 - [Conditional writes](decisions/replication/conditional-writes.md)
+- [Moving a large, busy slot](decisions/replication/copy-of-a-busy-slot.md)
 - [Recovering a slot whose last replica has a corrupt record](decisions/replication/corrupt-last-replica.md)
 - [Flow control without deadlock](decisions/replication/flow-control.md)
 - [Reads from followers](decisions/replication/follower-reads.md)
 - [Keeping slots available on full nodes](decisions/replication/full-nodes.md)
 - [Linearizable reads without a leader](decisions/replication/leaderless-reads.md)
+- [Hedging on a loaded cluster](decisions/replication/leases-under-load.md)
 - [Moving slots without disturbing reads](decisions/replication/migration.md)
 - [The peer transport](decisions/replication/peer-transport.md)
 - [Entry types, and absorbing the puts of a hot key](decisions/replication/put-absorption.md)
@@ -131,8 +140,15 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [Upgrades are a full stop and start](decisions/storage/upgrade-while-stopped.md)
 - [Aligning writes to physical sectors](decisions/storage/write-alignment.md)
 
+### decisions/streams
+
+- [Change streams are pulled from the log, and verified by the client](decisions/streams/change-streams.md)
+- [A cut holds appends, and trusts no clock](decisions/streams/cuts.md)
+
 ### decisions/tables
 
+- [Tables with 16-byte IDs](decisions/tables/16-byte-ids.md)
+- [A dump is a base and a stream per slot, up to one cut](decisions/tables/backups.md)
 - [Imports from any iterator](decisions/tables/batch-imports.md)
 - [Import, export, dump and restore](decisions/tables/bulk-data.md)
 - [One call for the rows of several tables](decisions/tables/multi-table-calls.md)
@@ -164,19 +180,30 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [Cost and independent checks of the new safety designs](measurements/cluster/checks-of-the-new-safety-designs.md)
 - [Comparing a large node with one-core nodes](measurements/cluster/core-scaling.md)
 - [What the last fixes of 0.3.0 cost the main job](measurements/cluster/cost-of-the-last-fixes.md)
+- [The main job on 24 and 200 nodes, with hedging](measurements/cluster/fanout-with-hedging.md)
 - [The latency of a batch on 24 and 200 nodes](measurements/cluster/fleet-latency.md)
 - [The load of one machine of the fleet](measurements/cluster/fleet-machine.md)
+- [What a lookup costs, and what ends the main job's search](measurements/cluster/lookup-budget.md)
 - [What limits the main job after each part of the new write path](measurements/cluster/main-job-limits.md)
 - [The main job with hedging and the commit window](measurements/cluster/main-job-with-hedging-and-the-commit-window.md)
 - [Measurements for release 0.3.0](measurements/cluster/measurements-0.3.0.md)
 - [A recorded check of release 0.3.0 on separate machines](measurements/cluster/recorded-check-0.3.0.md)
 - [A recorded check through the Python client and the bulk commands](measurements/cluster/recorded-client-check.md)
 - [Release 0.3.0 on 3 to 200 machines](measurements/cluster/separate-machines-0.3.0.md)
+- [Does the rate per node hold on 48 machines?](measurements/cluster/separate-machines-0.4.0.md)
 - [Long simulator runs](measurements/cluster/simulation-runs.md)
 
 ### measurements/storage
 
 - [How close the flash paths are to the device](measurements/storage/device-limits.md)
+
+### measurements/streams
+
+- [The speed and the cost of cuts and change streams](measurements/streams/cuts-and-streams.md)
+
+### measurements/tables
+
+- [Dumps, increments and restores](measurements/tables/backups.md)
 
 ## Bugs
 
@@ -279,9 +306,11 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [An eviction made clients resend forgotten writes](bugs/frontend/eviction-causes-a-resend.md)
 - [Pipelines of EXPIRE timed out on a healthy cluster](bugs/frontend/expire-pipelines-time-out.md)
 - [A node kept serving a batch of gets after its timeout](bugs/frontend/expired-get-frame-continues.md)
+- [A failed resend was known only to its leader](bugs/frontend/failed-resend-is-known-only-to-its-leader.md)
 - [valkey-glide stops answering if a scan overlaps a redirect](bugs/frontend/glide-deadlocks-in-a-scan.md)
 - [One HTTP request crashed a node](bugs/frontend/http-range-header-overflows-the-stack.md)
 - [A replaced leader answered TRYAGAIN without end](bugs/frontend/isolated-leader-never-redirects.md)
+- [A long pipeline made its own writes suspect](bugs/frontend/long-pipeline-suspects-itself.md)
 - [A maximal MGET exceeds the memory of a small node](bugs/frontend/maximal-mget-exceeds-small-nodes.md)
 - [The fences of many connections exceeded memory, and merging them lost the order](bugs/frontend/merged-fences.md)
 - [An MGET within its limit was refused if its values were on flash](bugs/frontend/mget-limit-counts-record-overhead.md)
@@ -385,6 +414,7 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [A table could not be dropped on a full cluster](bugs/tables/drop-fails-on-full-cluster.md)
 - [A dump shortened the largest expiry time](bugs/tables/dump-shortens-expiry.md)
 - [A dump had half of a table](bugs/tables/dump-splits-table.md)
+- [Dumps failed, or never ended, beside lookups from flash](bugs/tables/dumps-beside-a-busy-cleaner.md)
 - [An export that was killed while it renamed its files left no usable pair](bugs/tables/export-interrupted-between-renames.md)
 - [Five faults of versions and batch imports](bugs/tables/first-faults-of-versions.md)
 - [An import seemed to exceed its rate after a drain](bugs/tables/import-exceeds-its-rate-after-a-drain.md)
@@ -398,7 +428,9 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [A run that was paused before its first checkpoint wrote everything again](bugs/tables/paused-run-starts-after-its-repetition.md)
 - [A periodic dump silently continued a failed one](bugs/tables/periodic-dump-is-stale.md)
 - [The progress line overwrote a dump's header](bugs/tables/progress-line-corrupts-dump.md)
+- [A republished version refused a put](bugs/tables/refusal-after-a-rollback.md)
 - [A drop that reported "no effect" had dropped the table](bugs/tables/refused-drop-takes-effect.md)
+- [Parts of a restore that were repeated together refused each other](bugs/tables/repeated-parts-of-a-restore.md)
 - [`restore --merge` deleted live keys](bugs/tables/restore-deletes-live-keys.md)
 - [A restore brought table IDs back](bugs/tables/restore-reuses-table-ids.md)
 - [An import that was repeated after another one mixed both](bugs/tables/resumed-import-mixes-two-inputs.md)
