@@ -1,1 +1,1 @@
-"""Runs slotkv and its peers side by side. See docs/benchmarking.md."""
+"""Runs slotkv and its peers side by side. See docs/performance.md."""

@@ -1,6 +1,6 @@
 """Derives the latency of a batch from the distribution of the latency of single messages.
 
-docs/capacity.md states the model's assumptions, and compares it with measured batches.
+docs/performance.md states the model's assumptions, and compares it with measured batches.
 """
 
 import bisect

@@ -167,7 +167,7 @@ def measure_failover(deployment: Deployment) -> Iterator[Measurement]:
 
 
 def restart_nodes(cluster: SlotkvCluster) -> None:
-    """Follows the steps of docs/runbook.md."""
+    """Follows the steps of docs/operations.md."""
     for node, address in enumerate(cluster.list_metrics_addresses()):
         wait_until(partial(is_check_passed, address, "/restartable"),
                    f"node {node} is restartable", timeout_seconds=300)

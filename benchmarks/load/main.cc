@@ -1,4 +1,4 @@
-// slotkv-bench: generates load and verifies every answer. See docs/benchmarking.md.
+// slotkv-bench: generates load and verifies every answer. See docs/performance.md.
 #include <fmt/format.h>
 #include <sys/resource.h>
 

@@ -1,4 +1,4 @@
-# Prometheus alert rules for slotkv. runbook.md has a row for each alert.
+# Prometheus alert rules for slotkv. operations.md has a row for each alert.
 # Each cluster is one scrape job, and its name starts with "slotkv".
 groups:
   - name: slotkv

@@ -1,5 +1,5 @@
 // Converts a duration that one machine's clock has measured to bounds on another machine's clock.
-// The rate of each clock may be off by 5% (docs/clocks.md).
+// The rate of each clock may be off by 5% (docs/architecture.md).
 #pragma once
 
 #include "base/types.h"

@@ -90,7 +90,7 @@ inline constexpr Duration kMaxAnchorAge = std::chrono::seconds(10);
 
 // For each earlier request whose send time is lower by an `age` below `max_anchor_age_ns`, the call
 // began at most `age` + `max_lost_time_ns` after that request was sent. The client must discard the
-// results unless the clocks of other nodes prove this. See docs/clocks.md.
+// results unless the clocks of other nodes prove this. See docs/architecture.md.
 struct ClockClaim {
   uint64_t max_anchor_age_ns = 0;  // At most kMaxAnchorAge is used.
   uint64_t max_lost_time_ns = 0;

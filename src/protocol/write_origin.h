@@ -1,5 +1,5 @@
 // Where a RESP write comes from. The slot's replicas keep it until the client has the reply, and so
-// recognize a resend (docs/resends.md).
+// recognize a resend (docs/commands.md).
 #pragma once
 
 #include <cstdint>

@@ -1,7 +1,7 @@
 """Measures clusters of up to 200 nodes on this machine. Needs about 14 idle processors and 16 GiB.
 
-Run it with -s; docs/scaling.md has the figures. A delay is the latency of the slowest operation of
-an open-loop native client.
+Run it with -s; docs/performance.md has the figures. A delay is the latency of the slowest operation
+of an open-loop native client.
 """
 
 import collections

@@ -63,7 +63,7 @@ def test_node_with_a_full_index_is_suspended_and_fails_no_put(cluster):
     check_views(cluster, 2, "index_full", "node 2 is suspended: its index is full")
 
     # The runbook's restart with more memory must not wait for this node, but for the other two.
-    runbook = (REPOSITORY / "docs/runbook.md").read_text()
+    runbook = (REPOSITORY / "docs/operations.md").read_text()
     condition = re.search(r"^until (.*/restartable.*); do ", runbook, re.M)[1]
     for node, expected_status in (2, 0), (0, 1):
         command = condition.replace("$ADDRESS:9700", get_metrics_address(cluster, node))

@@ -67,7 +67,7 @@ def test_alert_rules_pass_their_tests_and_have_runbook_rows(programs):
     test_path = REPOSITORY / "tests/integration/alerts_test.yml"
     programs.run_command("promtool", "test", "rules", test_path)
     alerts = re.findall(r"alert: (\w+)", (MONITORING_DIRECTORY / "alerts.yml").read_text())
-    for path in (test_path, REPOSITORY / "docs/runbook.md"):
+    for path in (test_path, REPOSITORY / "docs/operations.md"):
         assert set(re.findall(r"Slotkv[A-Z]\w+", path.read_text())) == set(alerts)
 
 

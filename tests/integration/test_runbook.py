@@ -1,10 +1,10 @@
-"""The deployment in docs/runbook.md protects etcd, and keeps the admin role from clients."""
+"""The deployment in docs/operations.md protects etcd, and keeps the admin role from clients."""
 
 import pathlib
 import re
 import textwrap
 
-RUNBOOK_PATH = pathlib.Path(__file__).parents[2] / "docs/runbook.md"
+RUNBOOK_PATH = pathlib.Path(__file__).parents[2] / "docs/operations.md"
 
 
 def test_deployment_restricts_etcd_and_the_admin_role(cluster, other_cluster, tmp_path):

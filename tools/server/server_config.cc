@@ -34,7 +34,7 @@ struct Key {
 };
 
 constexpr const char* kRequired = nullptr;
-// Each thread keeps a processor busy. docs/capacity.md derives how many a load needs.
+// Each thread keeps a processor busy. docs/performance.md derives how many a load needs.
 constexpr size_t kMaxDefaultCoreCount = 16;
 
 std::string NormalizeAddress(Text text) {

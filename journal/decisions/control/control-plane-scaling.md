@@ -1,6 +1,6 @@
 # Costs that grew with the cluster
 
-[docs/scaling.md](../../../docs/scaling.md) has the resulting figures.
+[docs/performance.md](../../../docs/performance.md#scaling) has the resulting figures.
 
 ## Idle CPU
 

@@ -22,7 +22,7 @@ A restore cannot be detected: cluster ID, member ID and Raft term stay equal, an
 | Activate once max(2, N/2) nodes have the pending map, and collect their maps after a gap | A model had no rollback in 100,000 seeds. But its quorums can be disjoint, so it needs to notice the gap, and fails the third trigger. A pending epoch of a fork also writes entries that outrank real ones. |
 | Small quorums while a node has read etcd without a gap, large ones after a gap | Not built. It keeps nearly all availability, but rests on clocks and needs the contested slots again. |
 | A majority of all registered nodes | Not built. New nodes outvote those with data. With one of three long dead, no other could ever restart. |
-| A quorum of the running voters for every map, changed by joint consensus (chosen) | Needs no clock, and nothing of etcd. [The rules](../../../docs/map-confirmation.md). |
+| A quorum of the running voters for every map, changed by joint consensus (chosen) | Needs no clock, and nothing of etcd. [The rules](../../../docs/architecture.md#map-confirmation). |
 
 Within that design:
 

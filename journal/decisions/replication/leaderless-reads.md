@@ -1,6 +1,6 @@
 # Linearizable reads without a leader
 
-[docs/leaderless-reads.md](../../../docs/leaderless-reads.md) describes the protocol. This entry has the reasons and the measurements.
+[docs/architecture.md](../../../docs/architecture.md#leaderless-reads-1) describes the protocol. This entry has the reasons and the measurements.
 
 ## Problem
 

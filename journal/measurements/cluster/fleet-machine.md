@@ -2,7 +2,7 @@
 
 ## Problem
 
-docs/capacity.md priced a lookup message at 10 us and a single update at 62 us, from benchmarks of their parts.
+docs/performance.md priced a lookup message at 10 us and a single update at 62 us, from benchmarks of their parts.
 The case `fleet_machine` runs them together: one key per message, 750 connections per core, replication and cleaning.
 
 ## Where the time goes

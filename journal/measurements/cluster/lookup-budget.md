@@ -15,7 +15,7 @@ a lookup p99 of 510 us. It failed because of three intervals of 100 ms out of 60
 
 **Failing trials mostly begin badly.** The worst interval was often the first after 0.3 s of warm-up, with up to 470 ms for updates, and 21 to 26 ms for
 lookups without any updates. Each trial opens all of its connections at the full rate. On the busy VM, `INFO` showed confirmations and thousands of held reads
-for the first 150 ms, and almost none afterwards: a new connection needs [a lease that is newer than its first request](../../../docs/clocks.md). In one of those two runs, a
+for the first 150 ms, and almost none afterwards: a new connection needs [a lease that is newer than its first request](../../../docs/architecture.md#clocks-and-reads). In one of those two runs, a
 node's cores also read keys at a ratio of 1 to 4 for 200 ms. A core that is 85% busy drains the backlog slowly, and an update costs more during a backlog.
 That these two effects cause the failures is likely, but no experiment removed them.
 

@@ -215,8 +215,8 @@ that were not measured again.
 
 † Measured separately, on another commit. The case's section gives the method.
 
-Other pages have the figures for [more cores and nodes](../../../docs/scaling.md), [TLS](../../../docs/security.md#cost-of-tls),
-the [C++ client](../../../docs/client.md#batches-for-many-nodes), the [Python client](../../../docs/python.md#speed) and
+Other pages have the figures for [more cores and nodes](../../../docs/performance.md#scaling), [TLS](../../../docs/security.md#cost-of-tls),
+the [C++ client](../../../docs/client.md#batches-for-many-nodes), the [Python client](../../../docs/client.md#speed) and
 [import and export](../../../docs/bulk-data.md#speed).
 
 ## Hardware and method

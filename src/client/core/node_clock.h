@@ -2,7 +2,7 @@
 //
 // The client stamps its requests with its *send clock*: its monotonic clock plus an `offset` that
 // never decreases. A node relates a get to an *anchor*, an earlier request of the connection, and
-// needs an upper bound on the time between the two. See docs/clocks.md.
+// needs an upper bound on the time between the two. See docs/architecture.md.
 #pragma once
 
 #include <algorithm>

@@ -14,7 +14,7 @@
 //    "connected": true,  It hears a peer.
 //    "metadata": "available", "unreachable", "uninitialized", "stale", "full" or "foreign",
 //    "metadata_risk": "",  Not empty if the loss of one host ends the quorum of etcd.
-//    "control": {...},   The costs of the node that answers; see docs/scaling.md.
+//    "control": {...},   The costs of the node that answers; see docs/performance.md.
 //    "unplaced_replicas": [[2, 310]],  [node, replicas that fit nowhere]; only on the controller.
 //    "awaited_nodes": [2],  Initial nodes that have not registered.
 //    "slots": {"total": 16384, "healthy": 16384, "degraded": 0, "unavailable": 0,

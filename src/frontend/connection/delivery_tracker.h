@@ -16,7 +16,7 @@ class Connection;
 class Core;
 
 // Gives RESP writes their origins, and tells the replicas which of the replies have reached the
-// clients (docs/resends.md). It reads a socket's state only when it is asked. It forgets a
+// clients (docs/commands.md). It reads a socket's state only when it is asked. It forgets a
 // connection that has ended with all replies delivered, and remembers the others, so an unknown
 // connection of this process counts as closed. Threads: its core.
 class DeliveryTracker final : public replication::DeliveryReporter {

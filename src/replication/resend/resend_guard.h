@@ -9,7 +9,7 @@
 
 namespace slotkv::replication {
 
-// Keeps a leader from applying two attempts of one RESP command (docs/resends.md). A write that
+// Keeps a leader from applying two attempts of one RESP command (docs/commands.md). A write that
 // equals a recent one of another connection is *parked* until reports about the two connections
 // show that it is a command of its own, and is otherwise refused. The later writes of its
 // connection and slot are parked behind it. While the client of a conditional write is probed,

@@ -9,7 +9,7 @@
 
 namespace slotkv::simulation {
 
-// How far the faults of a run may move the expiry of a key, by "Late expiry" in docs/expiry.md.
+// How far the faults of a run may move the expiry of a key, by "Late expiry" in docs/client.md.
 // Only clock drift may make it earlier.
 class ExpiryTolerance {
  public:

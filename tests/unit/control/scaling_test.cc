@@ -1,4 +1,4 @@
-// The costs of the control plane by cluster size. docs/scaling.md has the command for 1,000 nodes.
+// The costs of the control plane by cluster size. docs/performance.md has the figures.
 #include <gtest/gtest.h>
 
 #include "control/metadata/map_relay.h"
