@@ -55,3 +55,33 @@ request vectors still grow to their largest size.
 - The refresh trigger is the age of a call, not the silence of a connection. A leader that is cut off
   from its peers still answers clients for other slots. A timeout triggers it too, since a caller with
   a 1 ms timeout never has an old call.
+
+## The resulting rules in 0.4.0
+
+### Failures
+
+The client retries until the timeout, so a failover or migration appears as a delay.
+
+| Event | Reaction |
+|---|---|
+| Redirect | Resends to the named leader and refreshes the slot map. |
+| Lost connection | Reconnects, with backoff up to 200 ms, and refreshes the map. |
+| A call is 200 ms old, or timed out | Asks a random responsive node for a newer map, at most every 25 to 50 ms. |
+| A newer map | Re-routes keys that wait at a former leader, without waiting for its reply. |
+| No input for 2 s while a reply is due, despite a probe after 0.5 s | Closes the connection and reconnects. If 64 KiB or more were unanswered, the link may be slow: for the next 10 minutes such requests get twice the time, up to 256 s, unless one is answered within 2 s. |
+
+Each write carries a request ID. After an attempt with an unknown outcome the client resends the same
+ID, and the slot applies it only once. If the slot no longer remembers IDs that old, the status is
+`kUnknownOutcome`. The ID's timestamp follows the highest time that a node has reported, so no wall clock has to be
+accurate. Repeating a call yourself uses a new ID and may apply the write twice. To repeat a write after a crash, store the
+result of `CreateWriteId()` first, and pass it as `WriteItem::id` with `is_repeated`.
+
+### Threads and memory
+
+Every method is thread-safe. A caller sends its own requests unless a send thread is awake, and a
+synchronous caller also receives the replies unless another thread is already doing so. Completions run
+on the background thread or on any thread inside the client. They may start calls, and must not block or throw.
+
+A connection has at most 8 MiB or 16,384 messages awaiting replies. Further keys wait in the client
+without a copy of their values; the caller bounds the number of outstanding calls. Buffers are pooled.
+A node slows bulk writes by pausing their connection, so use another client for reads that must not wait.

@@ -13,7 +13,7 @@ Four mechanisms had separate timers and state: hedge rounds, a fallback to the l
 ## Design
 
 `NodeRanking` gives each node one rank, and `ReadRouter` has one rule: send a get to a replica that ranks better than all that it awaits.
-[The manual](../../../docs/client.md#late-nodes) lists the ranks. The options below were reasoned through, unless they have numbers.
+[The last section](#the-resulting-rules-in-040) lists the ranks. The options below were reasoned through, unless they have numbers.
 
 | Question | Chosen | Rejected |
 |---|---|---|
@@ -51,3 +51,22 @@ This design [slowed a loaded cluster](../replication/leases-under-load.md), whic
 
 It was not built. A RESP request has no clock, so a follower can prove its lease only with a message of the leader, which is the late node. The forwarding node could
 act as a client with [witnesses](../clocks/joint-pauses.md), but RESP reads would then assume that two replicas never pause with it. Today they assume nothing about pauses.
+
+## The resulting rules in 0.4.0
+
+A reply is *late* once the *hedge delay* has passed since the last send of its call. That delay is four times the median wait of
+calls of that size, and at least 150 us, or 1 us per key. The client ranks each node by this table, best first. A get goes to one of its best replicas.
+While it is late, it is *hedged*: it also goes to any replica that ranks better than all that it awaits. So nothing is repeated while all nodes are equally late.
+
+| Rank | The node |
+|---|---|
+| Prompt | |
+| Late | Owes a late reply |
+| Unready | Is a follower that is not ready. `kAllSlots` and hot slots ignore this. |
+| Slow | Has recently taken two hedge delays, and at least 400 us, much more often than the median node. It ranks so for a growing share of the calls, and regains them within about 3 s of its last late reply. |
+| Refusing | Is a follower that has redirected a get in the last 20 ms |
+| Stalled | Has owed a reply for four hedge delays, and at least 2 ms |
+| Silent | Is stalled and has sent nothing for 5 ms, or its connection has failed. Its followers then prepare leaderless reads. |
+
+Hedges add at most a tenth to the load of a client's gets, except for those that await only silent nodes. A get that followers have left
+unanswered for 50 ms, and for eight hedge delays, also goes to its leader.

@@ -96,3 +96,23 @@ the 69 and 39.3 messages that were measured with the present placement.
 
 The expectation was the opposite. A node holds 1.5% of the keys in any placement. If its partners hold the same keys, the
 cover has only 67 distinct sets to choose from instead of 200. The placement stays.
+
+## The resulting rules in 0.4.0
+
+A follower's answer is linearizable like the leader's, so `follower_reads` affects only speed. With every value but `kOff`,
+the client also avoids late nodes.
+
+| Value | Gets go first to | Use it |
+|---|---|---|
+| `kOff` | The leader, also while it is slow or has failed | If the latency of writes matters more than that of gets |
+| `kHotSlots` | The leader, or any replica of a slot that a node flags as hot | To cache most rows only once |
+| `kAllSlots` | The fewest nodes that cover the batch | If all three replicas of the rows in use fit in memory |
+| `kAuto` | As with `kAllSlots` where that helps, and otherwise as with `kHotSlots` | By default |
+
+`kAuto` chooses among replicas if the cluster has at least 24 nodes, and the batch at least 24 keys and at most 20 per
+node. It uses only *ready* followers, which have 99.99% of their values in memory and are less than half busy. That halves the
+messages of 100 keys on 24 or 48 nodes.
+
+Rows that are read from followers compete for the caches of all three replicas. For 10 s after a get with any value but `kOff`,
+each commit of any client also takes one more round trip, to both followers. If one of them fails, writes stall for up to 325 ms, once.
+Nodes that are busy and take many writes omit that round trip. They then replace a slow leader, but a silent one only after 25 ms.

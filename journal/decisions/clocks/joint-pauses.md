@@ -105,3 +105,62 @@ main job sent 1 probe and 207 repetitions in 20,000 requests. The client reads i
 Suppose that the clocks of the client and of every node that it hears from stop for the same period, and that those nodes are cut off from the others afterwards. Their states and
 messages are then those of a run without the pause, in which the read must be answered. The others can have overwritten the key: for example, the
 leader and new followers, if both old followers stopped. So a hedged or leaderless read, which cannot await the leader, must assume that one of those clocks ran.
+
+## The resulting rules in 0.4.0
+
+### The client's clock
+
+Each native request carries its send time on the client's monotonic clock. The node compares it with that of an earlier
+request of the connection, the *anchor*, which bounds how much real time has passed. It uses only a lease that it requested
+after the anchor arrived. These gets need a confirmation instead:
+
+- Those in the first 200 ms of a connection or of its witness's, and the first ones after it was idle for about 4 s (0.5 to 1 s at a follower, or at a leader with writes).
+- Those just after a pause of the node or of the client.
+- Those of a slot with a write in flight, if the connection was idle for about 150 ms. The node must know that
+  the write is not overdue.
+
+### Witnesses
+
+The client's clock can stop together with the node's, as on one host. So a get *claims* how much time the client may have lost,
+usually 2 to 5 ms, and the node adds that. Each reply has its node's clock. A node is a *witness* if its clock, read during the call,
+proves the claim. The client returns a result only with one of these (`ClockVerifier`):
+
+- A witness among the other replicas of the key's slot.
+- Eight witnesses, among them two replicas of any one slot.
+
+| Call | Cost of the check |
+|---|---|
+| A batch that reaches those nodes anyway, as 100 keys do in a cluster of any size | 24 bytes per request and reply |
+| A single get, or a small batch | *Probes* of other replicas, sent with the gets: at most one per key, and seven in all |
+| The same, to leaders, while four of the client's calls have probes | A confirmation |
+| A witness is late | A probe of the remaining replicas, after the hedge delay |
+| The clocks disprove the claim, after a pause or because all witnesses were late | The gets without a witness are repeated with a weaker claim |
+| The client has no connection to another replica, or none replies for 50 ms | A confirmation |
+
+`clock_probes` and `repeated_batches` in `INFO` count these requests.
+
+**The assumption.** A get can be stale only if the clocks of the client, of the answering node and of every witness that the call relied on
+all lose time in the seconds before it. Those nodes include two replicas of one slot, so no host may run two of them. Durability needs that too:
+give the nodes of a host the same `rack`, of at least three. Otherwise use `confirm`. A witness also loses time if its clock begins to
+run over 1% slower than the client's, until one of its replies has shown that.
+
+### Confirmations
+
+| At | The node asks | Shared by |
+|---|---|---|
+| A leader | A serving core of one other voter for its map version. After 1 ms without a reply it also asks the second voter. | The waiting reads of one core, for all slots with that voter |
+| A follower | The leader to renew the read lease | The waiting reads of all cores under that lease |
+
+So a node hedges the RESP keys that it fetches from a late leader only in `lease` mode.
+
+One confirmation covers all requests that arrived before it was sent, so a pipeline pays for one. A read that needs one
+is held while its slot changes its leader, as a write is. Except in `lease` mode, a failed
+condition of any client is committed to the log, so it takes as long as a write.
+
+On loopback, with three 1-core nodes of a busy 32-vCPU virtual machine, `slotkv-bench run` measured these medians of three runs.
+
+| Cached reads of 512-byte rows | `lease` | `client_clock` |
+|---|---|---|
+| Latency of one key, `--protocol resp` | 21 us | 47 us |
+| RESP, 64 single keys in flight | 169 k/s | 115 k/s |
+| RESP, 32 pipelines of 100 keys in flight | 3.9 M/s | 2.4 M/s |

@@ -89,3 +89,50 @@ and a second index entry, which are the candidates for a ratio of 1.2.
 
 Seed 97881 of 0.3.0 was listed as a put with a time to live that had an unknown outcome. Its replay shows a plain put failing too. The leader's clocks stop in 20 short
 pauses, 90% of the time, and no failover happens. I infer that its timeouts, at a tenth of their speed, held the writes. Slot time does not change that.
+
+## The resulting rules in 0.4.0
+
+### Slot time
+
+Records hold expiry times in *slot time* (`src/replication/clock`). It equals the Unix time when the slot gets its first expiring key, and
+then advances by monotonic clocks, for as long as the slot has one. A slot without expiring keys has no clock.
+
+| Event | Rule |
+|---|---|
+| An entry with an expiry time, the first entry of an epoch, or a copy | It carries a *stamp*, the sender's slot time. The receiver sets its clock to that, also backwards. |
+| Time passes | A replica adds its own monotonic time, or that of the stamp's sender if a later heartbeat shows more. |
+| Most live peers show that the node's clock has stopped | The pause counts for each slot whose last stamp preceded it. |
+| A peer shows that the node's clock has jumped ahead by over 0.5 s | The jump does not count. |
+| A change of leader | It takes the highest time of the replicas that have all stamped entries of its log. |
+| A restart | The log has the slot's clock, with the machine's boot ID. In the same boot, the downtime counts. Otherwise the clock continues from a checkpoint, which each partition with expiring keys logs every 10 s. |
+| The first start on records of 0.2.0 or 0.3.0 | The clock starts at the median of the voters' Unix times. |
+
+A time to live is thus as exact as the rate of the fastest monotonic clock of the slot's nodes and their peers.
+
+### Late expiry
+
+A slot counts only time that has provably passed. Each of these delays all keys that the slot has at that moment.
+
+| Event | Delay |
+|---|---|
+| A change of leader | About one network delay |
+| A restart of all replicas, of which an up-to-date one has not rebooted | Up to 150 ms |
+| A reboot of all replicas, or of two that alone have the last write; or a move of their disks to other machines | The downtime, plus up to 10 s |
+| A pause that stops the leader's clocks, and ends in a failover | One network delay |
+| Such a pause without a failover | Up to 0.2 s, if the clocks of most of the leader's live peers ran. It is the whole pause if they did not, or if the slot gets a write with an expiry time before their heartbeats arrive. |
+
+Keep a deadline in the value too, if a key must not be used after it.
+
+### Wall clocks
+
+No lease and no time to live depends on a wall clock. A node needs the Unix time only to convert
+absolute expiry times and to date request IDs. It estimates that time from its own wall clock and those of its
+heartbeat peers (`UnixTimeEstimator`).
+
+| Those clocks | The estimate |
+|---|---|
+| Most are within 0.5 s of the node's own | Is the node's wall clock |
+| Otherwise, two thirds are ahead of the estimate, or two thirds behind it | Steps to the nearest of them |
+| Otherwise | Advances by the monotonic clock |
+
+A node whose wall clock is over 1 s from its estimate logs that every minute, and reports `wall_clock_wrong`.

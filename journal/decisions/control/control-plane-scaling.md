@@ -1,6 +1,6 @@
 # Costs that grew with the cluster
 
-[docs/performance.md](../../../docs/performance.md#scaling) has the resulting figures.
+[docs/performance.md](../../../docs/performance.md) has the resulting figures.
 
 ## Idle CPU
 

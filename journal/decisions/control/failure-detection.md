@@ -70,3 +70,48 @@ healthy, so the node is kept down for 10 s, doubling. The same limit on 47 machi
 2.3 s at most. That run had about the same load per node, but it is another cluster.
 
 [Suspension](suspension.md) later replaced this policy.
+
+## The resulting rules in 0.4.0
+
+### Control plane
+
+Every node runs a `control::Agent`. One of them also has the *controller* role, which another takes
+when its heartbeats stop. The map changes only by compare-and-swap in etcd, so two controllers at
+once are harmless.
+
+| Step | Code |
+|---|---|
+| A node suspects a peer 75 ms after a refused connection, or after 600 ms without an answer (350 ms if it was calm). It waits up to 1.5 s longer while its own timers run late, or that peer reconfigures 512 or more slots. A node with a stuck core or disk stops answering. | `PeerLiveness`, `server::HealthMonitor` |
+| The controller combines the reports of several nodes to decide which are down. Nodes without data cannot outvote those with data. | `FailureDetector` |
+| Placement chooses each slot's *target* nodes: three neighbors on a ring that alternates racks. A rebalance, drain or repair changes only targets. | `placement.h`, `replica_ring.h` |
+| The controller derives the next configurations from the targets, the node states and the leaders' reports. | `Reconciler`, `slot_rules.h` |
+| Nodes report their load per slot and the state of their disks. The controller moves leaders off an overloaded node, and retargets replicas that do not fit. | `server::LoadMonitor`, `LeaderBalancer`, `SpaceBalancer` |
+| The controller *suspends* a node that alone is full, delays requests far more than its peers, or cannot replicate. It is a learner until it keeps up. | `server::DelayMeter`, `DelayScores`, `ClusterActivity`, `voter_health.h`, `SuspensionPolicy` |
+| It commits the next map as a delta, which spreads along a tree. Nodes also fetch missed versions from each other. | `Controller`, `map_relay.h`, `MapReplica` |
+| The map takes effect once a quorum of the nodes has stored it. | `MapConfirmation`, `AckExchange` |
+
+Clients never contact etcd. They get the leaders and followers from any node, and refresh them after a redirect.
+
+### What happens by itself
+
+| Event | Response |
+|---|---|
+| A node dies, pauses or is cut off | It is marked down within 0.1 to 0.7 s, and its slots continue with two voters. |
+| A node has a stuck core or disk | It stops answering heartbeats, and is marked down within about 3 s, or 9 s for a disk without requests. It may be suspended before that. |
+| One node is full, has a slow disk or trails the other voters | It is suspended until it keeps up, and its slots continue with two voters. |
+| One node is overloaded | The leaders of its busy slots move to their followers. |
+| Only one link fails | After another second, one of its two ends is marked down: the one without which fewer slots stop. |
+| A link drops only large packets | After about 4 s its ends reconnect with packets of at most 1,280 bytes, and log `check the MTU of the path`. |
+| New nodes cannot reach the others | They are marked down. Nodes without replicas never outvote those with replicas. |
+| The network splits | The side that hears most of its peers marks the other side down. A slot serves within 5 s on whichever side two of its voters reach each other and etcd. |
+| The node is heard again, or restarts | It is marked up after 0.2 s, or after up to 6.4 s if its links keep failing and no slot is stopped without it. It then catches up and becomes a voter. Once its cache is warm, it gets its leaderships back at 2,048 slots per second. |
+| It stays down, or keeps failing before it votes again, for the repair delay (5 minutes by default) | Its replicas are rebuilt on other nodes. |
+| A slot is left with one voter that has every commit | After 1.5 s another node gets a copy, without the repair delay. The slot serves once that copy is complete, or a voter has returned. |
+| The node returns after its repair has begun | It keeps each replica until the slot has three voters, and gets back those that are not rebuilt yet. `rebalance` restores the rest of its share. |
+| A repair finds no node with room in a third rack | It uses a second node of one rack. `status` reports those slots, and their replicas move once the third rack has such a node. If that rack has no replica left and the controller has changed, run `rebalance`. |
+| SIGTERM | The node hands over its slots and the controller role, waiting at most 5 s. It redirects clients for another 200 ms, and exits. |
+| The controller fails | One of the next two nodes by ID takes the role; if they fail too, another node does. |
+| etcd is unavailable or full | Slots keep serving, also in the middle of a planned change. None can fail over, and no node can start. |
+| A second process starts with the ID of a running node | It is refused. |
+
+The runbook has the procedures for rolling restarts and replacements, and Monitoring the metrics.

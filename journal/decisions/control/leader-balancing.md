@@ -46,5 +46,5 @@ release 0.1.0 never reports.
 The first measurement had 60 hot keys in batches of 20, with servers and generator on one 8-vCPU
 machine. The busiest node's share fell from 85% to 35 or 36%, but the rate did not rise: 2.95, 3.56 and
 3.98 M lookups/s without balancing, and 2.84, 3.58 and 3.23 M with it. That machine had 11 busy threads,
-and every batch reached all three nodes either way. [docs/performance.md](../../../docs/performance.md#scaling) has the later
+and every batch reached all three nodes either way. [docs/performance.md](../../../docs/performance.md) has the later
 figure.

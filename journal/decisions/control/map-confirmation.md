@@ -92,3 +92,53 @@ against 30. Neither difference has been traced.
 - The set first lost a node for as long as it was marked down. A flapping node of three then could not take over when another died, which
   `RejoinDelayTest` showed. A node that the controller hears now fills the set.
 - That made a set with a dead node look final, so the controller could omit the step that shrinks it.
+
+## The resulting rules in 0.4.0
+
+### Rules
+
+`src/control/confirmation/map_confirmation.h` implements them, without I/O or clocks.
+
+| Rule | Planted bug |
+|---|---|
+| A node stores a map only if it extends the one on its disk. Each map lists its ancestors back to a confirmed one. | `store_forked_map` |
+| The cores get a map only once it is *confirmed*: a quorum of each of its quorum sets has stored it, or a descendant. | `skip_map_quorum` |
+| A map that changes the quorum set needs both the old and the new one. | `skip_replaced_quorum_set` |
+| The sets change only after a confirmed map. | `replace_unconfirmed_quorum_set` |
+| Nodes that have restarted since the last confirmed map may have old or empty disks, and need a larger quorum. | `trust_restarted_map_holder` |
+
+`MapConfirmationTest` enumerates short histories in which etcd accepts any commit on any map. `slotkv-simulate --fault etcd_fork`
+checks whole clusters, and `tests/fault/test_etcd_backup.py` real processes.
+
+### The quorum
+
+The *quorum set* is the nodes that have a vote and are not marked down. It therefore shrinks as nodes fail one after the other, down to two.
+Running nodes without a vote fill it up to three. `slotkv cluster status --json` lists it as `quorum_nodes`.
+
+| Nodes in the set | 2 | 3 | 4 | 5 | 6 | 9 | 200 | N |
+|---|---|---|---|---|---|---|---|---|
+| Quorum of nodes that have kept running | 2 | 2 | 3 | 3 | 4 | 5 | 101 | Over N/2 |
+| Quorum that counts restarted nodes | 2 | 3 | 3 | 4 | 5 | 8 | 166 | ceil(N/2) + floor(N/3) |
+
+Any two quorums share a node with an intact disk, if at most a third of the set, or one node, has an old or empty one. That
+counts for each set that the cluster has had since the state to which etcd returns.
+
+### Messages
+
+1. The controller commits a map in etcd, and sends it along the relay tree.
+2. Each node writes it to `slot_maps`, and acknowledges it to the controller. Heartbeats and failure detection use it from then on.
+3. The controller answers once the map is confirmed. A node also tells each peer whose heartbeat shows that it is waiting.
+4. The node gives the map to its cores.
+
+A node that has waited for 150 ms, or 5 ms per node if that is longer, also writes its acknowledgement to etcd. The sides of a network
+partition thus form a quorum together, as long as they reach etcd.
+
+### Forks
+
+A node that finds a map in etcd which does not extend its own fences etcd, and every node then merges its map into etcd's.
+`restore-metadata` commits the result, which needs a quorum like any other map.
+
+| Two branches | Result |
+|---|---|
+| One records a confirmed map that the other lacks. | The other never took effect. Only its registrations are kept. |
+| Either may have taken effect. | Each slot keeps its latest activation. If the other branch has a later pending configuration, a new epoch replaces it, and seals the active voters of both. |

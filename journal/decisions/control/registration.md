@@ -122,3 +122,19 @@ were marked down, calls to etcd timed out, and no slot changed for 4 s until tho
 
 The generator busy-polls while requests are outstanding, and used a whole processor per thread during an outage; a blocked Python call used 13% of one. Letting it sleep after 10 ms without
 a reply gave 17, 22 and 15 s, which is within the noise, so I dropped that change. I found no bug, and the target stays missed on a saturated machine.
+
+## The resulting rules in 0.4.0
+
+Each process registers in etcd when it starts, and thereby replaces the previous process of its node ID.
+
+| The starting process | Result |
+|---|---|
+| Has its data directory and its previous peer address | It registers at once. |
+| Has only one of them, and the previous process does not answer | It registers within 1 s. |
+| Has neither, and the previous process does not answer | It waits until that process is marked down. It does not wait if it reaches some nodes, but no majority of those that are up. |
+| Lacks either, and the previous process answers on its peer port | It is refused. Give it an unused ID, or stop the other process. |
+| Has the data directory of a node that was removed | It is refused. To add the node again, empty the directory. |
+| Is of an earlier release than the slot map | It logs that it cannot read the slot map, and never registers. |
+
+A refused process exits with status 78, after which the systemd unit does not restart it. A process that was
+replaced while it was paused or cut off exits once it learns of that.

@@ -73,3 +73,50 @@ the node needs its scarce processor time to apply the map before it redirects th
 - Once clients steer reads away from a limited link, its queue is too short to name the node on a busy machine.
 - A learner serves no lookups, so a node that lacks only read capacity is readmitted, after 3 s, 6 s and so on. Each relapse delayed lookups again, by 0.07 to 1.9 s. Holding it at the share of leaderships that it can serve would end that.
 - These rules also suspended healthy nodes. [Later ones](false-suspensions.md) need more evidence.
+
+## The resulting rules in 0.4.0
+
+A node that answers heartbeats but cannot serve its share of the requests is *impaired*. `slotkv cluster status`, `slotkv top`,
+its `/health` and the metric `slotkv_impaired{cause}` then name the cause, and the cluster does not count as healthy.
+
+| Cause | Condition | Remedy |
+|---|---|---|
+| `file_system_full` | Its files cannot grow, and live data has reached their capacity. | Free space in the file system. |
+| `disk_full` | A partition has reached its share of `disk`. | Raise `disk`, add nodes or delete keys. |
+| `index_full` | A partition's index has reached its share of `memory`. | Raise `memory`, add nodes or delete keys. |
+| `slow_cpu` | Its serving threads wait for a processor, or are saturated. | Check CPU limits and other processes. |
+| `slow_disk` | Its lookups or commits wait for the disk. | Check or replace the device. |
+| `slow_network` | Its round trips to most peers exceed their minimum, because of queues or losses. | Check its link. |
+| `trailing` | Its log lacks an entry that two voters had a second ago, although writers wait for it while it makes progress. On saturated processors or in a reconfiguration, that must last for 12 s. | Check its network and CPU. |
+| `stuck_slot` | A write has timed out on it in the last few seconds. | Its `/health` names the slot. Check that slot's nodes and etcd. |
+
+A node is *slow* if its longest wait for a resource, in each 100 ms, keeps exceeding the median of the other nodes.
+That median counts as at least 5 ms, or 2 ms for the network.
+
+| Wait, relative to the median | 7 times or more | 5 times | 4 times | Below 3.8 times |
+|---|---|---|---|---|
+| Slow after | 0.9 s | 2.3 s | 14 s | Never |
+
+These times hold under a high load: in the last 10 s, some node has served 5,000 reads or 1,250 writes per second for 3 s,
+or a write has just waited for 0.5 s. Otherwise a wait of
+400 ms or more must last for 2.1 s, one of 100 ms for 8.5 s, and one of 25 ms for 34 s.
+
+A wait does not count while the node:
+
+- has no vote;
+- reconfigures 512 or more slots, and for 2 s afterwards;
+- serves 1.3 times the mean of the requests per core;
+- transfers replicas, unless it waits 200 ms or more under a high load.
+
+A slow node is not suspended if that would saturate the processors of the others. It is then named after 12 s.
+
+For every cause but the last, the controller *suspends* the node if each of its slots has two other voters that do not
+share the problem. Those two then serve the slot, and puts wait about a second for that change. A full node keeps its votes,
+and puts are refused, if another voter is at least 95% full. Two nodes that trail each other, as the ends of a link that drops large
+packets do, also keep their votes, and are named after 12 s. Their slots then depend on the third voter.
+
+A suspended node still receives the writes. It votes again once it has kept up with them for about 5 s. That time roughly
+doubles with each repetition, up to about 3 minutes. A node that was slow gets its leaderships back in eight steps, one per second, and is
+suspended again after 0.4 s of delays. Trailing alone extends a suspension by at most 8 s; the node then
+catches up like any learner, which may slow writers down. A suspended node also votes again if a slot needs it. After `repair_delay`, its replicas
+are rebuilt on other nodes.

@@ -166,3 +166,44 @@ Paying for TLS from the clients' budget would have cut a 1 GiB node from about 3
 setting the memory aside would have kept full plaintext nodes of earlier releases from starting. Instead the division
 ignores TLS, and the recovered index gives back the pages that it can spare. If it cannot spare them all, the node logs the
 shortfall: 5 MiB on a 64 MiB node with 250,000 keys.
+
+## The resulting rules in 0.4.0
+
+Connections share one budget, which `INFO` reports as `mem_clients_limit`. It is 13 MiB at 512 MiB of `memory`, 36 MiB at
+1 GiB, and about 4% of larger limits, up to 56 MiB per core. A request or reply is *small* up to 64 KiB, or 1/128 of the
+budget if that is less.
+
+- Small requests may use the whole budget. Large ones leave a quarter of it free, and wait in FIFO order.
+- One waiting request at a time may exceed the budget, so a maximal request is served on any node.
+- Every connection may have 2 KiB of input and of output beyond the budget, so single rows never wait for memory.
+- A forwarded command and its reply count against its own connection. On the leader, they use a second budget of about half the size.
+
+| Resource | Limit | Past it |
+|---|---|---|
+| Connections | `max_connections`, and one per 2 KiB of the budget if that is above 4,096 (`maxclients` in `INFO`) | `ERR max number of clients reached` |
+| Writes in flight | 1 MiB per core, and a quarter of the budget in total | Writing connections are paused and take turns. Other connections continue, as does a batch connection that also reads and has few writes in flight. |
+| Unsent replies and operations in flight | 1 MiB per connection, and an eighth of the budget; plus one value | The connection is paused until half has drained. |
+| Held requests | 1 MiB per connection, and an eighth of the budget | A RESP connection is paused; batch items get `kUnavailable`. |
+| `INFO`, `DBSIZE`, `SLOWLOG` and `SLOTKV` commands | 8 per core, and 8 more for `STATUS` and `ADMIN` | Connections take turns. |
+| The wait for memory to receive a request | 5 s | `UNAVAILABLE` or `kOverloaded` |
+
+Once a quarter of the budget is in use, a read starts only if its socket has room for the reply or has transmitted all
+earlier ones. A client that stops reading therefore holds little memory.
+
+Many clients send a whole pipeline before they read a reply. The node buffers such a pipeline in up to three quarters of
+the budget. If it is longer than that and the sockets' buffers, the connection stalls.
+
+A connection is *stalled* if it holds memory, and its client has neither read its replies nor continued its request for 400 ms. While
+a request waits for memory or three quarters of the budget are in use, the node reclaims that memory and logs the cause.
+
+| Stalled connection | Action | Counter |
+|---|---|---|
+| RESP, with a write in the last 60 s | It stays open, since its client would resend the writes. Its pending commands get `UNAVAILABLE` and have no effect. Its unsent replies keep their memory. | `shed_clients` |
+| Any other | It is closed. | `evicted_clients` |
+
+The freed memory goes to the newest waiter, so a large request waits about 400 ms however many stalled clients are ahead of it.
+
+Replies are still sent after `QUIT`, or after a client shuts down its output, however slowly it reads.
+
+A new connection goes to the core with the fewest. Every 50 ms the cores compare the time that they spent on reads and writes. If
+one spent at least 12% less than another, it takes over some of that core's connections, between their requests.

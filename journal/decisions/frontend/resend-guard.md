@@ -103,3 +103,67 @@ the other it is a resend.
 Two more follow from bounded resources. A client may resend after any time, or resend an answered pipeline of any length, and no bounded
 table remembers either. And if equal writes that start within 100 ms of each other, on connections that look alive, had to await each
 other, their rate would be one per round trip; so a resend within that time, of a write that has yet to run, is not recognized.
+
+## The resulting rules in 0.4.0
+
+### What a client sees
+
+Two writes are *equal* if they have the same arguments and come from the same IP address. Equal writes of one connection never conflict.
+
+| Another connection has sent an equal write, and | The write |
+|---|---|
+| has received its replies | Runs. |
+| has replies in flight | Waits for their acknowledgement, and runs. After 1.5 s without progress it is in doubt. |
+| was reset, was closed without the reply, or was on a node that has stopped | Is in doubt. |
+
+A write in doubt has no effect, and gets an error that clients do not retry:
+
+    -UNKNOWNOUTCOME this write may repeat one whose reply was lost
+
+The first attempt may have taken effect. Read the key, or repeat the write if that is what you want: each lost reply causes one error.
+A change of leader or a restart can cause it once more. A `SET` that would change nothing gets `OK` instead, if the value is in memory.
+
+A node cannot tell how many replies a failed client had read. So a connection's failure puts its last second or two of writes in doubt,
+however long it has been idle. A client that closes every connection with a reset (`SO_LINGER` of 0) looks failed each time.
+
+### Late first attempts
+
+A first attempt can also arrive after its resend, from a paused node or a healed link. The guard suspects a write if an equal one has run
+during more than 100 ms of silence of its connection, or if it has forgotten a write of that time from another connection of its address.
+
+| The suspected write | Result |
+|---|---|
+| Its client has closed the connection | It is in doubt. |
+| It took over 1 s from its node to the leader, and an equal write has run meanwhile | It is in doubt. |
+| Any other, since the close may be queued behind any amount of input | It runs once the client's host acknowledges a new byte of output. A closed socket answers with a reset. |
+
+If no other reply is due, that byte is the first of the write's own successful reply, such as the `+` of `+OK`. Should a fault strike or the disk fill
+in that round trip, the node closes the connection, as if it had crashed. A competing write can change the reply type of `SET NX`, `XX` or `IFEQ`,
+and in RESP3 of a previous value. Other RESP writes of that key therefore wait for the probe, for up to 0.5 s; a native write or an expiry closes the connection.
+Such a write is not probed while more input follows it and its connection has written in the second before. It is in doubt if that lasts 1.5 s.
+
+### Window
+
+| Memory of the guard | A write in doubt is remembered for |
+|---|---|
+| Under three quarters full | 20 minutes |
+| Fuller | 60 s |
+
+The time runs on monotonic clocks, and starts again after a restart or a copy. The guard has 1/128 of `memory`, up to 8 MiB per core,
+which holds 72 writes for each MiB of `memory`. It forgets a write once its client has closed the connection cleanly, or has sent another
+command a second after the reply. From half full, it forgets a busy connection's writes as soon as the client's host acknowledges the replies.
+
+Thousands of connections that write at once can take up to 0.75 MiB per core beyond that. Unacknowledged writes that still do not fit go into a Bloom filter. If their connection then fails, each write of that address
+that matches the filter is refused for the whole 60 s, which a copy does not renew.
+
+### Mechanism
+
+| Part | Code | Work |
+|---|---|---|
+| Origin | `DeliveryTracker` | The receiving core gives each write a fingerprint, its connection and its start time. The log entry carries these 48 bytes; a native write has none. |
+| Evidence | `DeliveryTracker`, `DeliveryPoller` | Replicas ask that core every 100 ms, and a leader at once for an equal write. The core answers from the kernel's state of the socket. A closing connection lingers for 10 ms, which shows the reset of a client that has left replies unread. |
+| Memory | `OriginTable`, `OriginStore` | Every replica keeps the unsettled writes. Copies include them, and the log repeats them before recovery would skip their segment. |
+| Decision | `ResendGuard`, `resend_rules.h` | The leader parks an equal write, with the later ones of its connection and slot, until the evidence decides. No other write waits. |
+
+A client's host may delay an acknowledgement by 40 ms. Once a write has waited for one, the node sends that connection's replies in two
+segments, which the host acknowledges as soon as the client has read them.

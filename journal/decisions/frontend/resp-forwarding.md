@@ -110,3 +110,19 @@ or they would never leave it. It replies `CLUSTERDOWN` and closes the connection
 valkey-glide 2.6 reorders unawaited commands without any fault: 1,774 wrong sequences in 5 s against one Valkey server. The tests therefore give it batches.
 
 A write that got `UNKNOWNOUTCOME` can still be in the network. Its 3 s timeout is checked against the send times of its link, which is an estimate.
+
+## The resulting rules in 0.4.0
+
+A RESP command for a slot that the node leads takes the paths above. Any other, and one that they refuse, joins its slot's queue in the
+connection's `CommandRouter`, whose header has the rules that keep the order.
+
+1. The router reserves memory for the reply, and sends the queue's first reads, or its first writes, as one *run*.
+2. The core's `ForwardingLink` to the leader gives each write a request ID. Reads and writes have separate links.
+3. The leader's `ForwardedSession` executes the run in order. It refuses at once what an unavailable slot would hold, and a
+   reply that exceeds its reservation, so no client blocks a link.
+4. The router retries what was refused, with the same request ID if a write may have taken effect. Then it sends the next run.
+
+`RemoteFetch` first tries a faster way for 8 or more pipelined `GET`s, and for the keys of a `MultiRead` (`MGET` across slots, `GETROWS`). It sends
+one native frame per leader, and hedges by the client's `HedgePolicy`. Keys that it does not get take the steps above.
+
+`SCAN`, `DBSIZE` and `CLUSTER SLOTS` visit other nodes over the same links. Forwarding has the format.

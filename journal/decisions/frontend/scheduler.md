@@ -182,3 +182,32 @@ The difference between the rows is not explained; they ran 20 minutes apart. Pro
 In the same shape, four alternating closed-loop trials of `hot_partition` reached 1.29, 1.11, 1.16 and 1.14 of the unskewed peak with 15% on one key, and
 0.91, 0.80, 1.01 and 1.00 with 15% on half of one node's slots. That node then has 1.3 times the mean lookups, spread too thinly for
 [leader balancing](../control/leader-balancing.md).
+
+## The resulting rules in 0.4.0
+
+Every timer and connection has a class, and each loop's `io::Scheduler` runs their tasks. Long work calls `ShouldYield()`
+and continues in a new task after 20 us.
+
+| Class, by priority | Work | Share |
+|---|---|---|
+| Read | Connections whose last requests were reads, flash lookups, and their replies | 7 |
+| Commit | Writes, replication, and cleaning once writers are about to wait for it | 10 |
+| Reconfiguration | Applying slot maps | 4 |
+| Transfer | Catch-up, copies of slots, new client connections, backlogs of large replies, and reads of 400 keys or more, 128 keys at a time | 6 |
+| Maintenance | Other cleaning, scans, scrubbing and garbage collection | 1 |
+
+A class runs before those below it until it has used more than its share, and may use any time that the others leave.
+Reads have a share of 40 instead of 7 until the core has had a backlog for 250 ms. A burst therefore delays only writes,
+and a lasting overload delays both.
+
+Leaderless reads wait for the other follower's messages and for slot maps. While a core takes part
+in them, the connection to that follower and the application of maps therefore run in the read class.
+
+A core is *busy* if it is at least half utilized and spends at least 15% of its time on reads. It then trades latency for
+larger batches, the more the closer it is to saturation:
+
+| Interval | Core not busy | Busy, up to 62% utilized | From 87% |
+|---|---|---|---|
+| Between polls for new requests, while writes wait | 10 us | 10 us | 400 us |
+| Between commits below 256 KiB, except at the end of a commit window | None | 1 ms | 3 ms |
+| Of a commit window with a write that is not delayable | None | 2 ms | 6 ms |

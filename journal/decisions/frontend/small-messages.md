@@ -28,7 +28,7 @@ changes were not timed separately, and the builds also differ in others.
 
 ## What remains
 
-Under a hypervisor, a one-key call also sends a [probe](../../../docs/architecture.md#witnesses) to a witness: 99 to 103 probes per 100 gets. That
+Under a hypervisor, a one-key call also sends a [probe](../clocks/joint-pauses.md) to a witness: 99 to 103 probes per 100 gets. That
 doubles the messages of `single_get` and `fleet_machine`, and no change in the node can halve a cost that is mostly the kernel's. A message of
 the real fleet belongs to a batch, which needs no probe.
 

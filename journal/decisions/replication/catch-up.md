@@ -118,3 +118,23 @@ No second of either catch-up had a lookup p99 above 8 ms; the undisturbed p99 wa
 
 A hot slot of 1,000 keys needed no change. At its peak on that machine, about 300,000 appended writes per second, it had three voters 2.3 and 2.5 s after the start of
 the process.
+
+## The resulting rules in 0.4.0
+
+A follower catches up in one of three ways, while writes continue.
+
+| Method | Reads | Used for |
+|---|---|---|
+| *Sequential replay* | A partition's log once, for all of its slots (`SequentialReplayer`) | A node that returns, if the cleaner has left the log since its failure, and reading that costs less than the other two methods |
+| *Replay* | Each entry by itself. A leader *retains* the locations of about 1,000 entries for each MiB of its memory. | A voter that lags, and the rest after the other two methods |
+| *Copy* | Each value that is not cached. It replaces the replica. | A follower whose entries are gone, or a learner that lacks more entries than the slot has keys |
+
+Each core's `TransferQueue` schedules these, and the cached values sent to a new leader:
+
+| Rule | Detail |
+|---|---|
+| Few at a time | For each peer, 32 learners' slots catch up at once, and 64 voters' slots. The others wait in order. |
+| One rate limit | The cores of a node divide 128 MiB/s, but each gets at least 32 MiB/s. A core adds twice its own write rate to that. A transfer that blocks a write is exempt. |
+| Catch-up outpaces the writes | A slot's writers get at most about 1,000 entries ahead of its transfer. Beyond that, they append one entry for every two replayed, or one for each key or 512 bytes copied. A replay also has at most about 1,000 unacknowledged entries. |
+| Redundancy comes before latency | A copy goes in steps of 16 KiB. For a slot with two voters the steps have 128 KiB, and its reads get about a fifth of a disk that lookups saturate. |
+| A slow follower fails no write | Writers do not wait for a follower that has accepted nothing for 1 s. Once a write has waited for 1 s, none waits during the next second. |

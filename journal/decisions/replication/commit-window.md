@@ -70,3 +70,18 @@ immediate writes, and eight times the clients changed nothing. The generator sen
 open loop with many calls in flight that the rule does not recognize. Such a client has enough calls to test whether delays lower its rate, so that option should be added for it.
 
 The window became 6 ms after these runs, because a batch of 100 updates always meets the worst phase of two windows, and exceeded 20 ms. That was not measured again.
+
+## The resulting rules in 0.4.0
+
+### Commit window
+
+A client marks a write as *delayable* unless its callers wait for each one. Each core collects such
+writes, and such entries of its leaders, until 6 ms after its previous window ended (`CommitWindow`). It then admits the writes, syncs its log once,
+and sends each peer its entries, acknowledgements and commit notices together. A window ends early at 512 KiB, or at 1/240 of a core's memory if that is less. Any other write
+proceeds at once on all replicas, after the writes that were queued before it. On a busy leader it joins the window and shortens it.
+
+### Write latency
+
+A write may wait up to 12 ms for commit windows, which save the nodes CPU time and flash writes. An idle cluster
+delays nothing. The client allows the wait only while its callers are mostly not waiting for writes: a single caller for at most 1/8 of its time, and
+many for less than 2/5. It also allows it for as long as the rate of calls stays within 15% of that without delays, which it measures now and then. A loop of synchronous puts therefore runs at full speed. A write with a timeout below 100 ms never waits.

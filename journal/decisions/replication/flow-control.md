@@ -101,3 +101,24 @@ Closed-loop uniform updates on an 8-vCPU virtual machine, in k/s; medians (range
 
 The ranges of the first and the last column overlap in every row, so the reason for credits alone is the simpler rule. I had expected
 refusals to make it much slower with large values on many nodes. The frontend's window of 1 MiB per core probably keeps them rare.
+
+## The resulting rules in 0.4.0
+
+Uncommitted entries stay in memory, so each partition limits them (`AdmissionControl`). The limit depends on the
+entry's origin, so that nodes that follow each other cannot deadlock. The base limit is 1/64 of the partition's memory,
+from 256 KiB to 16 MiB, and at most 1/32 of its disk.
+
+| Origin | Admitted |
+|---|---|
+| A client | While all uncommitted entries take less than the base limit, or those of the slots that the node leads take less than a quarter of it |
+| The slot's leader | Up to at least twice the base limit, which clients' writes alone cannot reach. Its last quarter is reserved for slots that hold less than a quarter. |
+| The leader of a pending configuration in which the node votes | Always, because nothing commits until the node holds the whole log |
+
+A follower divides the difference between its two limits, or the room on its disk or in its index if that is less, among its streams. It states each stream's *credit* in its
+acknowledgements. A leader holds its writers while a voter's stream has that many bytes of uncommitted entries, unless the
+voter has stopped acknowledging. Any stream may have one entry of any size. A follower refuses an entry that still does not
+fit, and the leader sends it again. If every other voter keeps refusing it for lack of space, the leader hands the slot over,
+and its successor discards the entry.
+
+Writers also wait while a voter lacks an entry that the other two had 300 ms ago, provided that it is still making
+progress. Saturating writes therefore run at the speed of the slowest voter. One that lags by a second in spite of that is suspended.

@@ -75,3 +75,32 @@ computed from its present size. Three alternating pairs of runs on 200 MiB of tm
 - A third voter that is full falls behind, and is removed only once the retained log no longer reaches back.
 - Large records leave unusable space at the end of each segment, which the capacity does not count. The
   simulator's values are too small to show that.
+
+## The resulting rules in 0.4.0
+
+`rebalance`, `drain` and repairs plan equal shares, whatever the nodes' sizes. Before a node receives
+any of a replica, it reserves disk space and index memory for all of it. It refuses the replica if its
+partition would then exceed the following share of the limit at which puts are refused.
+
+| Replica | Accepted up to |
+|---|---|
+| One that moves between live nodes | 90%, which leaves room for writes. |
+| One that a slot lacks | 90%, or the share that the slot's leader uses if that is higher. |
+| One that a slot lacks, if the node already has part of it or the leader is full | The whole limit. |
+
+After 2 s of refusals, the controller gives the replica to another node, preferably one that is less than
+80% full, or leaves it where it was. The command then exits 1 and names each node that got fewer replicas than
+planned, or that could not be drained. Add a node or raise `disk` or `memory`, and repeat the command.
+
+If no node has room for a repair, the slot continues with two voters until one has. The refusing node logs
+`no room for a replica`.
+
+If a slot is unavailable until a full node has stored it, that node makes room in this order:
+
+1. It drops its learners of other slots.
+2. It leaves slots that have two other voters. It never leaves a slot that has only one.
+3. It drops its outdated contents of that slot, unless one of its voters is down, a `force-recover` is in progress, or they may be of a
+   configuration that `restore-metadata` has replaced.
+
+If that is not enough, the slot stays unavailable until you raise `disk` or `memory`, add a node, or delete keys of the node's
+other slots.

@@ -1,6 +1,6 @@
 # Linearizable reads without a leader
 
-[docs/architecture.md](../../../docs/architecture.md#leaderless-reads-1) describes the protocol. This entry has the reasons and the measurements.
+[docs/architecture.md](../../../docs/architecture.md#leaderless-reads) describes the protocol. This entry has the reasons and the measurements.
 
 ## Problem
 
@@ -164,3 +164,61 @@ paper: a session that gets no reads sends no request, and so need not end.
 
 The ban on offers in a pending epoch compared leaders instead of epochs. The two differ only while a core is applying the map that
 replaces a pending configuration of the old leader. No test reaches that state.
+
+## The resulting rules in 0.4.0
+
+### After a failure
+
+| Time | Event |
+|---|---|
+| 0.15 to 3 ms | A client sends the late leader's gets to its followers, which answer under their leases. A closed connection needs no wait. |
+| 5 ms | The client reports the leader as silent, and the followers probe it. |
+| 25 ms | The followers exchange their logs in a *session*, and commit the entries that the leader has left in flight. |
+| From then on | A follower answers from its index, after one round trip to the other. Concurrent reads share that round trip. |
+| 0.3 to 0.9 s | One of the two becomes the leader. A message from the old leader also ends the session. |
+
+`leaderless_sessions` in `INFO` counts the sessions, and `follower_reads` includes their keys.
+
+### Reads that wait for the failover
+
+- The client's `follower_reads` is `kOff`, or that of both followers is `"off"`.
+- The slot has only two voters.
+- The leader is cut off from its followers, but still answers the client.
+- The command is `TTL` or `PTTL`, and the key has an expiry time.
+- The key has expired or expires within 100 ms, or its record is corrupt.
+- The failover has taken more than 1.1 to 1.8 s, as it can with a slow etcd.
+- The node cannot bound the read's time. That holds for every read in `confirm` mode. In `client_clock` mode,
+  the client must have used its connections to both followers in the seconds before the failure.
+- No client asked for any slot of the leader before the controller published the next configuration.
+
+RESP clients start a session only by reading from a follower. A node answers their reads from one only in `lease` mode.
+
+### Protocol
+
+A commit needs the leader and one follower, so the two followers together hold every acknowledged write.
+
+**Follower commits** (`FollowerCommitter`). The followers cannot know whether the leader has acknowledged its last entries,
+so they commit them. Each sends the other the entries that it lacks, and *offers* those that are durable in its own log. An
+entry that both have offered is on all three voters, so every later seal adopts it. A follower offers nothing within
+25 ms of the leader's last entry or heartbeat, and nothing in a pending epoch.
+
+**Overdue entries** (`AppendTimeTable`). A leader that is only cut off still has its lease, and must not return an older
+value than its followers. If a slot has an unapplied entry that is older than 22.5 ms, the leader therefore reads it only
+with a heartbeat reply of the last 22.5 ms, or with a confirmation. Both report whether the follower
+has made an offer. If it has, the read waits until the entry is applied.
+
+While a node serves reads and has an unapplied entry of over 8 ms, it sends heartbeats every 8 ms. They do not share a
+connection or a thread with replication, so a slow disk does not delay them. Without such an entry, the check is one
+comparison for up to 128 keys.
+
+**Sessions** (`LeaderlessSessions`). A follower grants itself a slot once it has applied every entry of both logs. That
+stays true until one of the two hears from the leader, or applies a new configuration. The exception is a pending one that
+keeps both and is led by one of them. That leader reads until it applies the activation itself. Each reply of the other follower reports these events, and so confirms the reads that arrived before its
+request. The read path treats a session as a read lease of no duration.
+
+**The window.** A leader can replace both of its followers without their knowledge. A follower therefore reads only for 2 s after
+its last heartbeat that the leader has answered, less the margins for clock drift. A configuration that keeps neither follower
+waits for 2 s, unless one of them answers the seal or both have restarted.
+
+A leader measures the age of an entry, and a follower the window, as they measure a lease: with the client's clock
+if their own can stop. Guarantees lists the test of each rule.

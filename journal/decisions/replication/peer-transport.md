@@ -42,3 +42,28 @@ One loop sends to another over loopback, on a shared AMD EPYC VM, three runs of 
 |---|---|
 | 32 bytes | 13.9, 15.3, 13.0 |
 | 544 bytes | 3.5, 4.2, 3.6 |
+
+## The resulting rules in 0.4.0
+
+A message is delivered at most once. Messages stay in order while their connection works, and those
+in transit are lost when it fails. Both directions share a connection. After simultaneous dials
+there are two: each side receives on both, and sends on the one that it established first. Two control
+loops instead both send on the one that the lower node ID dialed, and close a connection after 30 to 40 s
+without a message.
+
+A side that has received a message and sent nothing since sends a keepalive within 250 ms. So does
+a side that has stopped reading, every 250 ms. An idle link sends no frame.
+
+Both sides select the congestion control CUBIC, if `net.ipv4.tcp_allowed_congestion_control` lists it. With BBR, a copy
+keeps a short queue overflowing, which also drops heartbeats.
+
+| Limit | Value | Past it |
+|---|---|---|
+| Handshake | 2 s | The connection is closed |
+| Handshakes in progress at an acceptor | 1,024; fewer on a small node with TLS | The oldest is closed |
+| Silence after sending | 2 s | The connection is closed, and so is a second one of the link |
+| Such silences of a link within 10 s | 1 | Connections dialed in the next 10 s have a maximum segment size of 1,220 bytes, in case the path drops larger packets |
+| Age of a dialed connection when the peer connects too | 1.5 s | The dialed connection is closed |
+| Unsent bytes of a link | 4 MiB | New messages are dropped |
+| Reconnection backoff | 2 ms, doubling to at most 128 ms | Messages are dropped meanwhile |
+| Dials since the last message | 32 | The link waits for the next message |

@@ -46,3 +46,11 @@ taken 14%. Absorption pays when many clients write one key.
 The simulator catches an absorbed conditional put, an early acknowledgement and a failure that is logged as a write, each within 20 seeds.
 It did not catch forgotten absorbed IDs in 1,000 seeds: nobody has read an absorbed value, so applying its retry is linearizable.
 That breaks only the order within a connection, which `put_absorption_test.cc` checks.
+
+## The resulting rules in 0.4.0
+
+The puts of one key in a block share one entry, which has the last value and the request IDs of all. Outside a commit window, if the key already has a put
+in flight, they wait for those that the core's current tasks bring. The entry *absorbs* the earlier
+puts: they are committed, discarded and deduplicated together with the last one. Only first attempts without a condition
+are absorbed, and only if no other write of the slot lies between them, so the order within a slot is unchanged.
+Updates of a row share an entry in the same way. They are applied in order, and one that fails ends the entry.

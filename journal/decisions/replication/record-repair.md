@@ -69,3 +69,14 @@ delays are 1, 25 and 225 ms. They are a judgment, not a measurement of real devi
 - The scrub does not verify dead records and batch headers in the replay window. Recovery finds those, and refuses the file.
 - The flag becomes durable about 80 ms after the detection. After a crash in between, the next read or scrub finds the record again.
 - A repair is a put, so damaged voters on full disks waited without end; see [repair-waits-on-a-full-disk.md](../../bugs/replication/repair-waits-on-a-full-disk.md).
+
+## The resulting rules in 0.4.0
+
+A corrupt record is repaired through the log (`RecordRepairer`): the leader appends the key's current value again,
+which replaces the record on every replica, also if their disks are full. It reads the value itself for a damaged follower, and asks a voter if its own
+record is corrupt. If a replica knows only the digest of the key, it identifies the key by
+scanning the slot of its peer.
+
+The replica is reported as damaged if a repair takes over 0.7 s, if a footer is corrupt, or if damage appears three times in
+a row, each within 1 s of the previous repair. The controller then removes it if two other voters remain, and a copy replaces
+it. Otherwise the repair of its records continues.

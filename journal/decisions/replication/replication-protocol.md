@@ -128,3 +128,55 @@ of 1.10 s (cut-off) and 2.48 s (etcd leader). Both clusters were slow during the
 which points to the shared disk. With one cluster per machine, 28 kills without the exemption took at most 0.87 s,
 and so did 20 with it. The exemption stays, because a ready learner that lags does hold writes at its promotion.
 The figures in `docs/guarantees.md` are those of one cluster per machine, at a lower peak load.
+
+## The resulting rules in 0.4.0
+
+### Reconfiguration
+
+Failover, rejoin, leader transfer, migration and repair all use this procedure. Writes to the slot are
+held meanwhile, for at most 3 s.
+
+1. The controller publishes a *pending* configuration.
+2. Its leader *seals* the active one: the voters stop accepting the old epoch and report their logs.
+   It needs the answer of the old leader, or of all voters but one.
+3. Unless the old leader answered, the new one waits until the old lease has expired. If it replaces both followers
+   without an answer from them, it waits 2 s for their leaderless reads to end.
+4. It adopts the highest log, and makes a first entry of its epoch durable on every new voter. In a planned change,
+   a voter that makes no progress for 1 s after the other two is left out.
+5. The controller *activates* the configuration, if it is still the pending one. Only then does the
+   leader commit, unless the activation is late.
+
+| Change | Reads meanwhile |
+|---|---|
+| The leader stays | It serves them, supported by the voters that both configurations name. |
+| A live leader is succeeded | It shares the rest of its lease, 400 ms at most, with its successor, and redirects only once that serves them (`lease_handover.h`). Routing tables name the old leader until the activation. Only reads that need a confirmation are held. |
+| The leader has failed | Its followers serve them together, or else they are held. |
+
+The new leader tells the old one through which position it adopted the log (`write_outcome.h`). An old leader that is
+still running acknowledges its writes up to there, and redirects the others.
+
+The slots of a lost leader are divided among its followers, in blocks of 512, so that these lead equally many.
+A planned transfer waits until the successor has warmed its cache, and until the writes whose request IDs it lacks after a
+restart or a copy are 4 s old. Unless all of the successor's rows are then in memory,
+the leader sends it the cached values of keys of up to 16 bytes (`succession.h`). The controller transfers at most 2,048 slots per second.
+It promotes learners, and replaces a stopping node, in 512 slots every 25 ms.
+
+Guarantees lists the rules that this depends on.
+
+### Provisional activation
+
+If its activation takes over 0.5 s, as in an outage of etcd, the pending leader serves without it (`provisional_activation.h`). The next
+seal may be of either configuration, so each commit and each lease then needs a *joint quorum*: the leader, one of its followers,
+and two voters of the active configuration. It gives no grants meanwhile.
+
+| The pending leader | Needs for a commit or a lease | Needs first |
+|---|---|---|
+| Leads the active configuration | A follower that both configurations name | Nothing |
+| Is an active follower | The same | The *promises* of those followers and of the old leader |
+| Is no active voter | Both active followers | The same |
+
+After its promise, a node redirects to the pending leader, and reports that leader's lease in its answers to later seals. The old leader
+then no longer completes a seal alone. After 1 s without a new map, each node names the pending leader in its routing tables. The map
+version stays the same, so a native client loads the table again every 1.5 s while it has requests for a leader that it cannot reach.
+
+The slot waits for etcd if the old leader has failed, if one of only two voters is being replaced, or in a recovery.

@@ -81,3 +81,17 @@ state in [compact-replicas.md](compact-replicas.md).
 ## Tests
 
 `stream_test.cc` catches three new planted bugs. The simulator caught two of them only at seeds 956 and 1,521, too rarely for its list.
+
+## The resulting rules in 0.4.0
+
+New entries travel in one *stream* per pair of owner cores (`StreamSender` and `StreamReceiver`). The leader numbers the entries of all its slots
+and sends them in blocks. The follower answers with ranges of indexes that are durable, and the leader with ranges that
+are committed. Both keep a FIFO of the entries in flight, which maps each index to its slot and position.
+
+| Rule | Detail |
+|---|---|
+| A range covers only its own entries | An entry that was lost, fenced, refused or left uncommitted lies between two ranges. Its slot recovers by probing, and the other slots continue. |
+| Timeouts are per stream | Every 100 ms, only the slots that have an entry in flight are checked. |
+
+Per-slot messages are used for probes, the first entry of an epoch and catch-up. They replace the stream for a
+follower that has 65,536 unacknowledged entries.

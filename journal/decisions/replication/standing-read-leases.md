@@ -76,3 +76,29 @@ follower reads of a core. Neither was confirmed as the cause, and the runs were 
   found one for each of seven omitted rules. One of these is that a limit is lowered only if no update of it is unconfirmed.
 - Scripted tests catch six new planted bugs. The simulator still catches the 20 of follower and leaderless reads that were run again.
 - The simulator found a crash that 300 seeds had missed: a hedging get reached a starting node, whose recovered replicas then read a null map.
+
+## The resulting rules in 0.4.0
+
+A follower answers a read only under a *grant* for the slot. Grants belong to a *read lease* between the two owner cores, which
+lasts 250 ms and is renewed every 75 ms. For 10 s after a get of a client that may hedge, a node
+holds a grant for every slot that it follows. A hedged get therefore needs no message from the leader. Other reads request their grant.
+A core that is 55% busy releases a lease with over 1,024 grant updates and fewer reads per renewal. Until it is below 40%, it holds grants only on request.
+
+A grant has a *limit*, beyond which the leader commits nothing. The follower *invalidates* the keys of its unapplied entries through the
+limit. `src/replication/lease/read_lease.h` has the protocol, and `FollowerGate` the check that any core makes.
+
+| Event | Leader (`Grantor`) | Follower (`GrantHolder`) |
+|---|---|---|
+| Entries become durable on all three replicas | Raises their slots' limits in one message per lease. Commits after the replies, and announces that at once. | Cannot read these keys for one round trip |
+| A read of an invalidated key, or without a grant | | Refuses a native get at once. A RESP read waits up to 10 ms, and is then redirected. |
+| A read of an expired or corrupt record, or `TTL` of a key with an expiry time | | Redirects |
+| One follower's sync or reply is 2 ms late, beyond any commit window | Asks that follower first, and lowers the other's limit meanwhile | The other one keeps reading |
+| A follower fails | Commits without it once its lease has ended | |
+| A follower lacks an entry, is damaged or starts a copy | | Stops reading the slot, and replies as usual |
+| The leader fails | | Reads until its lease ends, or a leaderless session replaces it |
+| A new epoch | Answers the seal only once every grant is revoked or its lease has ended | Stops reading before it answers the seal |
+
+With `follower_reads = "off"`, a node neither gives nor requests leases.
+
+A node flags a slot as *hot* in its replies if the slot had 50,000 lookups per second, and a quarter of
+the node's, in the last second. It stays hot down to a sixth of that.

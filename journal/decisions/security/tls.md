@@ -112,3 +112,29 @@ Two `KeyUpdate` requests in a row corrupted the connection. OpenSSL 3.0 answers 
 second, and the record layer took all output of a read for the final alert. The next record then used a key that the other
 side had not heard of. Such output now precedes the next record. It is limited to 4 KiB, since a client that only sends
 updates would otherwise grow it without bound.
+
+## Limits on unauthenticated connections in 0.4.0
+
+On a node that requires TLS and no password, a connection is unauthenticated until its handshake ends.
+
+| Limit | Client port | Peer port |
+|---|---|---|
+| Time to authenticate, with the TLS handshake | 5 s | 2 s |
+| Request, and unsent replies | 4 KiB each | 80 bytes |
+| Wrong passwords or proofs | 16, also after authenticating | 1 |
+| Connections | At `max_connections`, a new one closes an unauthenticated one of a core, of the source address that has the most. It spares the older half of those, up to 512. | 1,024, or with TLS 2 per MiB of `memory` if that is fewer; a new one closes the oldest |
+| Buffers of all of them | An eighth of the budget; past it, the oldest of that address are closed | Reserved from `memory` |
+
+Handshakes run on threads of their own: one per 4 `cores` for clients, from 1 to 4, and two for
+peers. They are not pinned, so leave processors outside `cpus` for them. One handshake per 8 MiB of
+`memory` is in progress at a time, from 8 to 512. While others wait, one that has not finished within
+500 ms is closed; that falls to 25 ms while most handshakes stall, except for a source address that has none waiting.
+Source addresses take turns, so on a node that requires TLS or a password one of them cannot keep out the others.
+Connections of one address share its turns: if they exceed `max_connections` and arrive ten times as fast as handshakes end, one in ten succeeds.
+Until its turn, a connection holds only its ClientHello, whose records may have 4 KiB in total.
+
+A TLS connection is charged 25 KiB when idle, instead of 1 KiB, so a node with less than
+1.6 GiB of `memory` accepts fewer than 4,096. `INFO security` counts the connections of each kind, and each kind of refusal.
+
+The memory for TLS, up to about a tenth of `memory`, is taken from the index and the cache after recovery. A node whose
+index is too full to spare it still starts, and logs by how much it may exceed `memory`.

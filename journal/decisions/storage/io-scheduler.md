@@ -81,3 +81,16 @@ size. The owner therefore compares the segment's generation again. The planted b
 
 The first plan was to retry a flash read whose checksum fails. Segments are not reused during a read, so a
 mismatch is damage, and the reader reports it instead.
+
+## The resulting rules in 0.4.0
+
+The I/O scheduler's *latency limit* is five times the fastest read that the node has seen, and at least 500 us.
+
+| I/O | Limit |
+|---|---|
+| Commits | None |
+| Lookups | Each core adapts its queue depth, from 4 to 512, so that the mean latency is 4 times the latency limit, or twice the limit while commits are in the device. |
+| Lookups of a request of over 128 keys, or of a value of 64 KiB or more | A separate queue. Such a request stops at half of the core's limit on queued lookups. While the node also has small lookups, its depth starts at 4 and aims at half of the latency limit. |
+| Transfers, cleaning, scans and scrubbing | While the node has flash lookups, each has a minimum rate. They share a further rate, which falls while over 1% of lookups exceed the latency limit. While lookups queue for the device, transfers get a quarter of their depth.
+
+A lookup writes only its own core's counters, which the other cores sample once per millisecond.

@@ -75,3 +75,48 @@ Millions of keys per second, alternating runs:
 
 The loader had spent 23% of the time in its own loop, which read each slot's generation from an 88-byte
 state. The second column also replays dead entries.
+
+## The resulting rules in 0.4.0
+
+### Recovery
+
+1. Sync the file, read the manifest, and allocate any holes in the segments that it lists.
+2. Read the replay window for each slot's generation and commit position, and for the end of the log.
+3. Replay the footers by stamp, survivors first on a tie. The last change of a key wins. Other
+   generations are skipped.
+4. Replay the committed entries of the unsealed segments, and keep the uncommitted ones in memory.
+5. Zero the log's last segment between its batches and its footer, give the empty log segments a new nonce, and write the manifest.
+6. Close the newest survivor segment, unless no segment is free. Its unused middle counts as garbage.
+
+If the index overflows, recovery repeats steps 3 and 4 for two or more parts of the key space, to find the last put of each key
+that still exists. It then loads only those, which needs no more memory than the node had for them, plus one bit per footer entry.
+The cleaner drops a tombstone once every other segment has a `min_ordinal` above its origin.
+
+### Damage
+
+| What is corrupt | At recovery | While serving |
+|---|---|---|
+| The last batch, after `durable_end` | Cut as a torn write, also if its sectors are unreadable | |
+| Another batch of the replay window | The file is renamed to `partition-N.data.damaged` and the partition starts empty | The window moves past it |
+| Both manifests, or a file of another partition or directory | The same | Rewritten by the next change or scrub pass |
+| A footer page | The same | Every slot of the partition is replaced by a copy, then the segment is freed |
+| One manifest | Rewritten | The same |
+| A live record | Not read, outside the replay window | It stays unreadable until it is repaired from a peer |
+
+A failed read is retried three times within about 250 ms, and only then counts as corruption. In the search for the end of the log, a sector
+must fail three such reads, each after a successful read of the manifest. Such a sector of an unsealed segment counts as corrupt, and is written
+again before it is used. More than one `max_batch_bytes` of consecutive ones after the end of the log are damage, and so is
+four times that amount anywhere in the unsealed segments.
+
+A slot's marks record that it has corrupt records, and a scan of the slot lists them again after a restart. The slot
+is damaged until each is overwritten or deleted, or an intact copy replaces the slot.
+
+The scrubber verifies every footer, the live records that it lists and every batch of the replay window once per `scrub_period`. Each pass first ends the
+current log segment if it has records and a segment of space is free, and waits up to 5 s for its seal. A pass therefore
+covers the records that were written before it began. It takes longer if the disk is busy: while lookups are slow, the
+scrubber is guaranteed only 4 MiB/s, or about three days per TB.
+
+A file without an intact manifest counts as new only if segments 0, 1, 2, 4, 8 and so on begin with zeros.
+
+A `.damaged` file is outside the disk limit. Delete it once the cluster is healthy, or earlier if the rebuild needs its space
+and every slot has two other voters.

@@ -83,3 +83,24 @@ entry pinned the one segment that the cleaner could have freed, and a frame that
 segment. Admission took any queued item for local I/O in progress. Only a commit could make room, and on a follower `kBusy` pauses
 the link that carries the commit notice. The answer is now `kBacklog` whenever the writer awaits a segment that nothing is about to
 free. 9,000 further seeds of upgraded directories passed.
+
+## The resulting rules in 0.4.0
+
+manifest copy 0 | manifest copy 1 | segment 0 | segment 1 | ...
+    segment:  body ->   unused   <- footer page 1 | footer page 0
+
+Every write covers whole physical sectors of 4 KiB, and none touches a sector that holds acknowledged data. A power
+loss therefore cannot damage that data, even on a drive that emulates 512-byte sectors.
+
+Segments get disk space shortly before their first use, and are recycled afterwards. They are filled
+with zeros, or only allocated while the partition logs more than about 60 MiB/s. The file never
+shrinks. Live data may take about 92% of a partition with 256 segments or more, and 75% of one of 64 MiB.
+A record takes its key, its value and 49 bytes, plus alignment. It cannot span segments, so one above 1/64 of a segment is
+also charged for the gap that records of its size leave, and the capacity falls by any larger gaps that the cleaner cannot avoid.
+A value of 710 kB takes half of a 2 MiB segment.
+
+Two segments are reserved for deletes. An entry above a quarter of a segment is refused earlier than smaller ones, so that
+it also fits on the followers. With segments below 4 MiB, a full partition can therefore refuse a `DEL` of over about 15,000 keys.
+
+The last half segment of the log, and 24 more bytes for each uncommitted entry, take only marks. The cleaner and the seal of a
+segment need those to free space.

@@ -98,3 +98,59 @@ Three mistakes showed only in measurements:
 
 - A drop or takeover cannot return while a slot is unavailable. That slot's leader may be alive beyond a partition, with an appended write of the table.
 - If every copy of the catalog is lost, the tables stay unavailable until `force-recover`. Continuing by itself would discard tables whose disks may return.
+
+## The resulting rules in 0.4.0
+
+### Checks of rows and tokens
+
+Nodes check only the items that are flagged as rows or have a token, because any other key may resemble a row key.
+
+| Item | Checked by | When |
+|---|---|---|
+| Get or scan | The core of the connection, also at a follower | With or after the lookup |
+| Write | The owner core of the leader | Just before the append, also after a hold |
+
+A table that is `dropping`, `dropped` or forgotten gives `kTableDropped`, a write to a `replaced` one `kTableReplaced`, and the token of a job that has ended gives `kTokenRevoked`.
+An ID or a token that is higher than the node's catalog knows gives `kUnavailable`.
+
+### Replication
+
+The slot map holds only the catalog's *head*, so its size does not depend on the count of tables.
+
+| Field of the head | Meaning |
+|---|---|
+| Map version | Of the last change of the head |
+| Batch | The *stamps* before and after it, each a version and a checksum of all batches so far, and a list of commands as strings |
+| Flag "confirmed" | Whether the stamp after the batch is current, or still the one before |
+| Last table ID | Before the batch |
+| Migration stage | 0 done, 1 deleting keys, 2 copying |
+
+1. A node forwards a command to the controller, which proposes a batch of up to about 8 KiB in the next map.
+2. Once that map has taken effect, the controller confirms the batch in another. No state of etcd can then undo it.
+3. Each node executes the batch before its cores get that map, and appends it to its file. The first node replies.
+4. Once most voters have stored the result, the controller replaces the batch by the next, or removes it after 100 ms.
+
+A node whose catalog lacks the current stamp answers table requests with `kUnavailable`, and copies the catalog from another node.
+If no node has it, the tables stay unavailable until a disk with it returns. After a `force-recover`, the cluster instead continues from
+the newest remaining catalog once every registered node runs. That ends all jobs and skips 2^20 table IDs.
+
+### Barriers and drops
+
+A drop, the end of a job and a step of a publication each start a *barrier*. It completes, as a command of the controller, once both of these hold:
+
+- Every voter of every slot uses that catalog or a later one.
+- In every slot, the leader of the latest configuration in a map with that catalog has committed all entries that it had appended before.
+
+Any later leader or voter has a later map, and so that catalog. No write that an older catalog admitted can therefore commit after the barrier.
+An unavailable slot delays it.
+
+After the barrier of a drop, each leader scans its slots for the keys with the table's prefix and key size, and appends their deletes, which a full disk admits too.
+A new leader repeats the scan. Every replica that answers reads already refuses the table by then, so none reports a deleted row as absent.
+Up to eight tables are deleted at once.
+
+### Publications
+
+1. `Publish` records a pending publication. Writes to its outgoing tables, and to incoming ones that are `replaced`, get `kUnavailable`, which clients retry.
+2. The command that completes its barrier switches the roles, and ends the jobs of the outgoing tables. If that takes over 5 s, the controller
+   instead aborts the pending publications, and every `Publish` from an earlier query gets `kAborted`.
+3. The reply follows the barrier of the switch, when every voter resolves the names to the new tables.

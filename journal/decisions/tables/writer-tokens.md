@@ -69,3 +69,17 @@ These files were in the page cache. An import reads its files twice, and makes t
 
 `test_bulk_ownership.py` delays a run's `BeginJob` or its first save, and `test_paused_restore.py` its items. `JobRulesTest` has each rule. The simulator
 catches `paused_run_replaces_its_successor` and `paused_run_follows_its_successor`.
+
+## The resulting rules in 0.4.0
+
+A job is one run of an import, or of one part of a restore. Its *input ID* is the checksum of the import's row IDs, or the dump ID combined with any selected tables.
+Two restores *conflict* if they have the same name, which stands for the selected tables, unless they are two parts of one input.
+Two imports conflict if they have the same table name, and the same job name or input ID. `BeginJob` can name one more conflicting job by its token.
+
+| Command | Rule |
+|---|---|
+| `BeginJob` | Gets `kSuperseded` if a conflicting job has begun or ended after its start version, which the run read before it checked its input. The catalog remembers the last 1,024 ended jobs, and refuses a run that is older than those. Otherwise it ends the conflicting jobs, and creates an import's table if that is absent. |
+| `AddTables` | A table keeps its preferred ID if that exceeds every earlier ID. Otherwise it gets a new one, and the restore rewrites the prefix of its rows. |
+| `FinishJob` | Makes an import's table `live` if it has no other job. Makes a restore's tables `live`, and ends all of its jobs, if each part has a job that began by the given version. |
+
+The jobs take at most 256 KiB. At that limit, `BeginJob` ends the oldest job of a `live` table, or else gets `kLimitExceeded`.

@@ -101,3 +101,34 @@ The slowest request of eleven of the twelve `long_run.py` runs was in `lose_repl
 
 With a `--port-range` of 1,000 ports, tests that followed another on the same machine often found no 100 consecutive free
 ports, and did not start. Those of 6f7c58fa were run again.
+
+## The fault tests of 0.4.0
+
+`make test` runs each fault once. The longer runs use the release build:
+
+```sh
+make build
+PYTEST="/usr/bin/python3 -m pytest --bin-directory build/release/bin -s"
+$PYTEST tests/fault/long_run.py -k client_clock --duration-seconds 1800 --random-seed 1  # Or lease, confirm
+$PYTEST tests/fault/client_long_run.py --round-count 3    # Needs -DSLOTKV_BUILD_PYTHON=ON
+$PYTEST tests/fault/failover_benchmark.py    # Failover, saturation and migration
+```
+
+Partitions need root, `iproute2` and `nftables`; without them, the tests that partition are skipped.
+The processes then run in a new network namespace, so the machine's own firewall does not change.
+The seed selects the faults and their victims, but not the processes' timing. After a failure, the
+nodes' logs and the history remain in pytest's `--basetemp`.
+
+| Part | What it does |
+|---|---|
+| Cluster | 4 or 5 nodes and 3 etcd members. Disks of 128 MiB keep the cleaner running, and the scrub period is 5 s. |
+| Faults | `tests/fault/faults.py`: kills, pauses, restarts, two-way and one-way partitions, old, empty, truncated and corrupt disks, migrations and etcd failures. The cluster is healthy before each. |
+| `slotkv-bench` | Runs the main job with deletes, verifies each answer, and finally reads every row. |
+| `slotkv-record` | Records gets, puts and deletes of 2,048 keys, half of them on 8 hot keys. It runs open-loop native clients, RESP clients that refresh their map, and RESP clients that never do. One native client reads all slots from followers, and eight RESP clients stay at a follower after `READONLY`. Four more clients send conditional writes and expiry times to 64 other keys. |
+| `slotkv-check` | Checks the history of each key for linearizability. An undecided key fails the test. |
+| `test_client_faults.py` | Has its own load: the Python client in each read mode and with asyncio, redis-py after `READONLY`, table drops, and `import`, `export` and `dump`. A scan, export or dump enters the history as a get of every key. |
+| Availability | A native operation may fail only while several machines are down. Its latency is the time for which its slot was unavailable. |
+| `slotkv cluster verify` | Must find the replicas equal at the end. |
+
+A killed process loses no completed write, so these tests leave power loss, clock drift and slow disks to
+the simulator. Scaling has pauses and kills on up to 200 separate machines.

@@ -4,7 +4,7 @@
 
 The targets are a p99 of 0.5 and 1 ms on 24 nodes, and on 200 nodes at most 40 messages with half of the latency and CPU time of
 0.2.0's caller. Neither had been measured with the default settings, and nothing derived the fleet's p99. All runs are on an idle 32-vCPU
-VM and last 2 s. No answer was wrong. [docs/performance.md](../../../docs/performance.md#capacity) has the final tables.
+VM and last 2 s. No answer was wrong. [docs/performance.md](../../../docs/performance.md) has the final tables.
 
 ## The tail on 24 nodes
 

@@ -209,15 +209,15 @@ that were not measured again.
 | `bulk_load` | Read p99 <= 1.5x | Load: 1.53x. Delete: 1.16x† | Delete only |
 | `migration` | Read p99 <= 1.5x | Move: 1.04x. New node: 0.98x† | Yes |
 | | A slot is held <= 50 ms | The slowest write took 23 to 30 ms† | Yes |
-| `failover` | 1.5 s; 3 s with the etcd leader and the controller | See [failover time](../../../docs/guarantees.md#failover-time) | Yes |
+| `failover` | 1.5 s; 3 s with the etcd leader and the controller | See [failover time](figures-of-earlier-manuals.md#failover-time) | Yes |
 | `footprint` | Index <= 32 B per key | 30.87 B† | Yes |
 | | Restart >= 3 M keys/s per core | 2.6 M until healthy; 4.0 M for the replay alone† | No |
 
 † Measured separately, on another commit. The case's section gives the method.
 
-Other pages have the figures for [more cores and nodes](../../../docs/performance.md#scaling), [TLS](../../../docs/security.md#cost-of-tls),
-the [C++ client](../../../docs/client.md#batches-for-many-nodes), the [Python client](../../../docs/client.md#speed) and
-[import and export](../../../docs/bulk-data.md#speed).
+Other pages have the figures for [more cores and nodes](../../../docs/performance.md), [TLS](figures-of-earlier-manuals.md#cost-of-tls),
+the [C++ client](figures-of-earlier-manuals.md#batches-for-many-nodes), the [Python client](figures-of-earlier-manuals.md#python-client) and
+[import and export](figures-of-earlier-manuals.md#bulk-commands).
 
 ## Hardware and method
 

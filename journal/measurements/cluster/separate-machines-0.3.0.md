@@ -1,7 +1,7 @@
 # Release 0.3.0 on 3 to 200 machines
 
 The write path, the replication streams and the client's routing have changed since 0.2.0, whose rate per node was the same on 3
-and 48 machines. These runs repeat that measurement, and add faults at peak load and a cold restart. [Scaling](../../../docs/performance.md#separate-machines)
+and 48 machines. These runs repeat that measurement, and add faults at peak load and a cold restart. [Scaling](../../../docs/performance.md)
 has the figures. They found no wrong answer, crash or long stall. They did find that **the rate per node now halves from 3 to 48 nodes**.
 
 ## Method
