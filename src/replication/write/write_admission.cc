@@ -391,9 +391,25 @@ WriteDecision WriteAdmission::RefuseForSpace(Replica& replica, const WriteOperat
   if (!operation.LogsFailure() || SLOTKV_PLANTED_BUG("refused_retry_not_logged")) {
     return {Action::kFinish, status};
   }
+  SLOTKV_PROBE("replication.refused_retry_logged");
+  return RefuseAfterCommit(replica, status);
+}
+
+WriteDecision WriteAdmission::RefuseForCatalog(Replica& replica, SlotRoute route,
+                                               KeyStatus status) {
+  const bool is_valid_if_stale = status == KeyStatus::kUnavailable ||
+                                 status == KeyStatus::kTableDropped ||
+                                 status == KeyStatus::kTokenRevoked;
+  if (is_valid_if_stale || read_gate_.Validate(replica.slot, route, core_.host.GetTime()) ||
+      SLOTKV_PLANTED_BUG("refuse_by_stale_catalog")) {
+    return {Action::kFinish, status};
+  }
+  return RefuseAfterCommit(replica, status);
+}
+
+WriteDecision WriteAdmission::RefuseAfterCommit(Replica& replica, KeyStatus status) {
   const storage::Reservation reservation = ReserveSpace(replica, {});
   if (!reservation.IsGranted()) return HoldAndPoll(replica);
-  SLOTKV_PROBE("replication.refused_retry_logged");
   return {.action = Action::kAppend, .status = status, .reservation = reservation};
 }
 
@@ -421,15 +437,11 @@ WriteDecision WriteAdmission::DecideWrite(Replica* replica, WriteOperation& oper
 
   if (value_loader_.IsBlocked(operation)) return {Action::kLoadValue};
   WriteDecision decision = deduplicator_.Deduplicate(*replica, operation);
-  // A duplicate gets its true outcome. A refusal by the catalog is not logged, because the next run
-  // of a job repeats the request IDs with its own token.
+  // A duplicate gets its true outcome. A refusal by the catalog logs no request ID, because the
+  // next run of a job repeats the request IDs with its own token.
   if (decision.action != Action::kAppend) return decision;
   if (const KeyStatus status = CheckCatalog(operation); status != KeyStatus::kOk) {
-    // A rollback ends kTableReplaced, so that refusal needs the checks of a read.
-    if (status == KeyStatus::kTableReplaced && !ConfirmClock(operation, route)) {
-      return HoldForClock(replica->slot);
-    }
-    return {Action::kFinish, status};
+    return RefuseForCatalog(*replica, route, status);
   }
   if (protocol::HasExpiryTime(operation.mutations)) AssignExpiryTime(*replica, operation, now);
   decision.mutations = operation.mutations;

@@ -109,6 +109,11 @@ class WriteAdmission {
   // take effect, and the client knows the outcome of the whole write.
   WriteDecision RefuseForSpace(Replica& replica, const WriteOperation& operation,
                                protocol::KeyStatus status);
+  // A refusal that a later catalog can end, as a rollback ends kTableReplaced, is a read of the
+  // catalog. Only the current leader's is recent enough, so it needs the lease or a commit.
+  WriteDecision RefuseForCatalog(Replica& replica, SlotRoute route, protocol::KeyStatus status);
+  // Reports `status` once an entry without mutations has committed.
+  WriteDecision RefuseAfterCommit(Replica& replica, protocol::KeyStatus status);
   // `replica` is null if this node has no state for the slot.
   WriteDecision DecideWrite(Replica* replica, WriteOperation& operation, Instant now);
   // Removes the first of `writes`. Requires: its `decision` is not kHold.

@@ -17,7 +17,7 @@ foreach(bug acknowledge_at_one_replica acknowledge_before_sync commit_in_pending
             skip_read_lease_wait answer_for_earlier_process
             condition_fails_early condition_skips_lease_check failed_retry_not_logged
             redirect_adopted_write refused_retry_not_logged repair_from_lagging_voter
-            repair_ignores_uncommitted
+            repair_ignores_uncommitted refuse_by_stale_catalog
             absorb_conditional_put absorb_duplicate acknowledge_absorbed_put copy_omits_entry_types
             forget_absorbed_requests log_failure_as_write search_omits_absorbed_requests
             absorb_late_first_attempt run_absorbs_failed_update trust_stale_flash_read
