@@ -20,7 +20,7 @@ needs a lost reply, which TCP mostly shows.
 | Forget a write once TCP acknowledges its reply | The reply can lie unread until the client's timeout. The planted bug `forget_unread_reply` shows it. |
 | Let the receiving node resolve a match and resubmit | Cancels and replays the rest of the pipeline at each match. |
 | Hold the write in the slot's queue | Native writes would wait up to 1.5 s behind it. |
-| **Log an origin, poll for deliveries, and park per connection** | Chosen. [docs/commands.md](../../../docs/commands.md#resent-resp-writes) describes it. |
+| **Log an origin, poll for deliveries, and park per connection** | Chosen. [docs/commands.md](../../../docs/commands.md#resent-writes) describes it. |
 
 For a restart of all nodes, the origins in the log are not enough, because recovery reads only the newest segments. A file of its own would
 need space on full disks, and a Bloom filter in the manifest saturates under load. So the log repeats the unsettled origins before it
