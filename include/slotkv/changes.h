@@ -42,6 +42,9 @@ struct ChangeOptions {
   std::string key_prefix;
   // `key_prefix` is from TableInfo::GetKeyPrefix(), and a dropped table gets kTableDropped.
   bool is_table_stream = false;
+  // Instead, `key_prefix` concatenates 1 to 170 such prefixes, and a key may have any of them. A
+  // dropped table is not reported.
+  bool is_table_list = false;
 };
 
 // The request for the next changes of one slot, and its result.

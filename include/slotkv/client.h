@@ -30,7 +30,7 @@ enum class Status : uint8_t {
   kUnauthenticated,
   kProtocolError,
   kCancelled,         // The client was closed or destroyed, or the call was interrupted.
-  kPermissionDenied,  // The password is the read-only one.
+  kPermissionDenied,  // The password's role or credential does not permit the whole call.
   kTableDropped,      // The handle refers to a table that was dropped; see table.h.
   kRowSizeMismatch,   // The value of a row's key does not have the table's row size.
   kConditionFailed,

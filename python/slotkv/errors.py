@@ -102,7 +102,7 @@ class AuthenticationError(RequestError):
 
 
 class PermissionDeniedError(RequestError):
-    """The password does not permit writes."""
+    """The password's role or named credential does not permit the call."""
 
 
 class ProtocolError(RequestError):

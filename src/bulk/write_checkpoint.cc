@@ -73,9 +73,10 @@ WriteId WriteCheckpoint::Range::GetId(uint64_t position) const {
           .timestamp_ms = timestamp_ms};
 }
 
-WriteCheckpoint::WriteCheckpoint(Client& client, protocol::TableId table_id, uint64_t input_id)
+WriteCheckpoint::WriteCheckpoint(Client& client, protocol::TableId table_id, uint64_t input_id,
+                                 std::string_view restore_name)
     : client_(client),
-      key_(fmt::format("{}job:{}:{:016x}", kCheckpointKeyPrefix, table_id, input_id)),
+      key_(protocol::FormatCheckpointKey({table_id, restore_name}, input_id)),
       value_(ReadValue(client, key_).value_or("")) {
   if (value_.empty()) return;
   state_ = State::Decode(value_);

@@ -8,13 +8,12 @@
 #include <string_view>
 #include <vector>
 
-#include "protocol/catalog/row_key.h"
+#include "protocol/catalog/job_names.h"
 #include "slotkv/client.h"
 
 namespace slotkv::bulk {
 
-// The keys of all checkpoints begin with it.
-inline constexpr std::string_view kCheckpointKeyPrefix = "slotkv:checkpoint:";
+using protocol::kCheckpointKeyPrefix;
 
 // How far an import or a restore has come, and the ID of each write that may be in flight. It is a
 // key of the target cluster, so it cannot outlive the writes that it describes, or be mistaken for
@@ -53,8 +52,10 @@ class WriteCheckpoint {
     std::vector<Range> ranges;  // No item after them has been sent.
   };
 
-  // Loads the checkpoint of an input. `table_id` is zero for a restore.
-  WriteCheckpoint(Client& client, protocol::TableId table_id, uint64_t input_id);
+  // Loads the checkpoint of an input. `table_id` is zero for a restore, and `restore_name` is the
+  // job name of one of selected tables.
+  WriteCheckpoint(Client& client, protocol::TableId table_id, uint64_t input_id,
+                  std::string_view restore_name = "");
 
   // Returns the state that was last loaded or saved.
   const std::optional<State>& GetState() const { return state_; }

@@ -21,7 +21,7 @@ struct ClientState {
   bool is_rejected = false;  // It exceeds the connection limit, and only gets an error.
   bool must_evict = false;   // It exceeds the limit until its core closes an unauthenticated one.
   bool is_authenticated = false;
-  Role role = Role::kReadOnly;  // If it is authenticated.
+  Identity identity;  // If it is authenticated.
   Transport transport = Transport::kUnknown;
   uint8_t authentication_failure_count = 0;
   PasswordDigest password_digest{};

@@ -18,9 +18,12 @@ bool AreQueriesValid(const StreamItem& item) {
 
 bool IsItemValid(const StreamItem& item) {
   const StreamItemHeader& header = item.header;
+  const bool has_valid_flags =
+      item.HasTableList() ? header.prefix_size > 0 && header.prefix_size % kRowKeyPrefixBytes == 0
+                          : (header.flags & ~StreamItemHeader::kTableFlag) == 0;
   if (header.type < StreamItemType::kLeaderPositions || header.type > StreamItemType::kEndCut ||
-      (header.flags & ~StreamItemHeader::kTableFlag) != 0 || header.slot >= kSlotCount ||
-      header.prefix_size > kMaxKeyBytes || header.max_page_bytes > kMaxStreamPageBytes) {
+      !has_valid_flags || header.slot >= kSlotCount || header.prefix_size > kMaxKeyBytes ||
+      header.max_page_bytes > kMaxStreamPageBytes) {
     return false;
   }
   if (item.ReadsPositions()) return AreQueriesValid(item);
@@ -28,6 +31,13 @@ bool IsItemValid(const StreamItem& item) {
 }
 
 }  // namespace
+
+bool StreamItem::SelectsKey(std::string_view key) const {
+  for (size_t index = 0; index < GetPrefixCount(); ++index) {
+    if (key.starts_with(GetPrefix(index))) return true;
+  }
+  return false;
+}
 
 StreamItem ReadStreamItem(ByteReader& reader) {
   StreamItem item{reader.ReadFixed<StreamItemHeader>()};

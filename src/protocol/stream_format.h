@@ -9,6 +9,7 @@
 
 #include "base/bytes.h"
 #include "base/types.h"
+#include "protocol/catalog/row_key.h"
 #include "protocol/slot_map.h"
 
 namespace slotkv::protocol {
@@ -37,6 +38,9 @@ enum class StreamItemType : uint8_t {
 struct StreamItemHeader {
   // The prefix starts with that of a table, which the node checks.
   static constexpr uint8_t kTableFlag = 128;
+  // The prefix is a list of the prefixes of tables, and a key may have any of them. Not together
+  // with kTableFlag.
+  static constexpr uint8_t kTableListFlag = 64;
 
   StreamItemType type{};
   uint8_t flags = 0;
@@ -99,6 +103,16 @@ struct StreamItem {
   PositionQuery GetQuery(size_t index) const {
     return LoadFixed<PositionQuery>(list.data() + index * sizeof(PositionQuery));
   }
+  bool HasTableList() const { return header.flags == StreamItemHeader::kTableListFlag; }
+  // The item selects each key that has one of these prefixes.
+  size_t GetPrefixCount() const {
+    return HasTableList() ? key_prefix.size() / kRowKeyPrefixBytes : 1;
+  }
+  std::string_view GetPrefix(size_t index) const {
+    return HasTableList() ? key_prefix.substr(index * kRowKeyPrefixBytes, kRowKeyPrefixBytes)
+                          : key_prefix;
+  }
+  bool SelectsKey(std::string_view key) const;
 
   StreamItemHeader header;
   std::string_view key_prefix;

@@ -24,6 +24,19 @@ uint64_t ParseInteger(const std::string& text, uint64_t minimum, uint64_t maximu
   return value;
 }
 
+std::string ParseName(const std::string& text) {
+  constexpr size_t kMaxNameBytes = 64;
+  const auto is_allowed = [](char character) {
+    return absl::ascii_isalnum(character) ||
+           std::string_view("._-").find(character) != std::string_view::npos;
+  };
+  if (text.size() > kMaxNameBytes || !std::ranges::all_of(text, is_allowed)) {
+    ThrowError("{:?} is not a name of at most {} letters, digits, '.', '_' and '-'", text,
+               kMaxNameBytes);
+  }
+  return text;
+}
+
 uint64_t ParseSize(const std::string& text) {
   const std::map<std::string, double> unit_sizes = {
       {"", 1},      {"b", 1},        {"kb", 1e3},     {"mb", 1e6},     {"gb", 1e9},

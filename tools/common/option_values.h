@@ -16,6 +16,9 @@ inline constexpr int kMaxCoreCount = 256;
 // Parses a decimal integer from `minimum` to `maximum`.
 uint64_t ParseInteger(const std::string& text, uint64_t minimum, uint64_t maximum);
 
+// Checks a name, which may appear in etcd's keys, in logs and in replies.
+std::string ParseName(const std::string& text);
+
 // Parses a positive number of bytes with an optional unit, such as "512MiB", "1.5 TB" or "4096".
 uint64_t ParseSize(const std::string& text);
 

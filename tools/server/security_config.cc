@@ -1,12 +1,13 @@
 #include "tools/server/security_config.h"
 
 #include <algorithm>
-#include <set>
+#include <map>
 
 #include "base/address.h"
 #include "frontend/auth/credentials.h"
 #include "tools/common/client_access.h"
 #include "tools/common/errors.h"
+#include "tools/server/credentials_file.h"
 
 namespace slotkv::tools {
 namespace {
@@ -18,6 +19,29 @@ constexpr size_t kTlsLibraryBytes = 2 * kMiB;
 // What a connection to the peer port holds until a pool starts its handshake.
 constexpr size_t kWaitingPeerBytes = 12 * kKiB;
 
+// A password alone selects its role or credential.
+void CheckPasswords(const server::ClientAccessPolicy& policy) {
+  std::map<std::string, std::string> labels_by_password;
+  const auto add_passwords = [&](const Secrets& passwords, const std::string& label) {
+    for (const std::string& password : passwords) {
+      if (frontend::ParsePinnedPassword(password)) {
+        ThrowError(
+            "{} has the form CLUSTER_ID:SECRET, which is for clients; give the node only SECRET",
+            label);
+      }
+      const std::string& first_label = labels_by_password.emplace(password, label).first->second;
+      if (first_label != label) ThrowError("{} and {} must differ", first_label, label);
+    }
+  };
+  add_passwords(policy.read_write_passwords, "the read-write password");
+  add_passwords(policy.read_only_passwords, "the read-only password");
+  add_passwords(policy.admin_passwords, "the admin password");
+  for (const auto& [credential, passwords] : policy.named_credentials) {
+    add_passwords(passwords,
+                  fmt::format("the password in {}.password_file", credential->GetName()));
+  }
+}
+
 void LoadPasswords(const SecurityConfig& config, server::ClientAccessPolicy& policy) {
   policy.read_write_passwords =
       GetValueOrThrow(ReadSecrets(config.password_file, kPasswordVariable));
@@ -25,23 +49,17 @@ void LoadPasswords(const SecurityConfig& config, server::ClientAccessPolicy& pol
       GetValueOrThrow(ReadSecrets(config.read_only_password_file, kReadOnlyPasswordVariable));
   policy.admin_passwords =
       GetValueOrThrow(ReadSecrets(config.admin_password_file, kAdminPasswordVariable));
-  std::set<std::string> earlier_passwords;
-  for (const Secrets* const passwords :
-       {&policy.read_write_passwords, &policy.read_only_passwords, &policy.admin_passwords}) {
-    for (const std::string& password : *passwords) {
-      if (frontend::ParsePinnedPassword(password)) {
-        ThrowError(
-            "a password has the form CLUSTER_ID:SECRET, which is for clients; give the node only "
-            "SECRET");
-      }
-      if (earlier_passwords.contains(password)) {
-        ThrowError("the read-only, read-write and admin passwords must differ; two are equal");
-      }
-    }
-    earlier_passwords.insert(passwords->begin(), passwords->end());
+  if (!config.credentials_file.empty()) {
+    policy.named_credentials = LoadCredentialsFile(config.credentials_file);
   }
-  if (!earlier_passwords.empty() && !policy.RequiresPassword()) {
+  CheckPasswords(policy);
+  if (policy.RequiresPassword()) return;
+  if (!policy.read_only_passwords.empty() || !policy.admin_passwords.empty()) {
     ThrowError("a read-only or admin password also needs a read-write one (password_file or ${})",
+               kPasswordVariable);
+  }
+  if (!config.credentials_file.empty()) {
+    ThrowError("credentials_file also needs a read-write password (password_file or ${})",
                kPasswordVariable);
   }
 }

@@ -18,6 +18,7 @@ struct SecurityConfig {
   std::string password_file;
   std::string read_only_password_file;
   std::string admin_password_file;
+  std::string credentials_file;
   std::string peer_secret_file;
   std::optional<TlsMode> tls;
   std::optional<TlsMode> peer_tls;

@@ -4,7 +4,6 @@
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
-#include <toml++/toml.h>
 
 #include <algorithm>
 #include <array>
@@ -19,6 +18,7 @@
 #include "tools/common/etcd_options.h"
 #include "tools/common/files.h"
 #include "tools/common/option_values.h"
+#include "tools/server/toml_file.h"
 
 namespace slotkv::tools {
 namespace {
@@ -39,20 +39,6 @@ constexpr size_t kMaxDefaultCoreCount = 16;
 
 std::string NormalizeAddress(Text text) {
   return FormatAddress(GetValueOrThrow(ParseAddress(text)));
-}
-
-// Names appear in etcd's keys, in logs and in CLUSTER replies.
-std::string ParseName(Text text) {
-  constexpr size_t kMaxNameBytes = 64;
-  const auto is_allowed = [](char character) {
-    return absl::ascii_isalnum(character) ||
-           std::string_view("._-").find(character) != std::string_view::npos;
-  };
-  if (text.size() > kMaxNameBytes || !std::ranges::all_of(text, is_allowed)) {
-    ThrowError("{:?} is not a name of at most {} letters, digits, '.', '_' and '-'", text,
-               kMaxNameBytes);
-  }
-  return text;
 }
 
 std::vector<std::string> ParseEtcdEndpoints(Text text) {
@@ -152,6 +138,8 @@ constexpr auto kKeys = std::to_array<Key>({
      SetSecurityField<&SecurityConfig::read_only_password_file>},
     {"admin_password_file", "", "The admin password; default: $SLOTKV_ADMIN_PASSWORD",
      SetSecurityField<&SecurityConfig::admin_password_file>},
+    {"credentials_file", "", "TOML file of named credentials, each for some tables and keys",
+     SetSecurityField<&SecurityConfig::credentials_file>},
     {"peer_secret_file", "", "File with the nodes' shared secret; default: $SLOTKV_PEER_SECRET",
      SetSecurityField<&SecurityConfig::peer_secret_file>},
     {"tls_certificate_file", "", "The node's certificate and intermediate CAs; enables TLS",
@@ -367,13 +355,7 @@ void ServerConfigLoader::FitMemory(server::NodeOptions& node) const {
 }
 
 ServerConfigLoader::Values ServerConfigLoader::ReadConfigFile() const {
-  toml::table table;
-  try {
-    table = toml::parse(ReadFile(config_path_));
-  } catch (const toml::parse_error& error) {
-    ThrowError("{}:{}:{}: {}", config_path_, error.source().begin.line, error.source().begin.column,
-               error.description());
-  }
+  const toml::table table = ParseToml(ReadFile(config_path_), config_path_);
   Values values;
   for (const auto& [name, node] : table) {
     const std::string location = fmt::format("{}:{}", config_path_, name.source().begin.line);

@@ -20,6 +20,14 @@ constexpr int kMaxResetCount = 30;  // Of one slot.
 constexpr std::chrono::seconds kCheckpointInterval(1);
 constexpr size_t kMaxSweptSlotCount = 2048;  // Per request.
 
+// Selects only `table_ids` if they fit, so that a credential for those tables suffices.
+ChangeOptions MakeChangeOptions(std::span<const protocol::TableId> table_ids) {
+  ChangeOptions options{.is_table_list = table_ids.size() > 1};
+  for (const protocol::TableId id : table_ids)
+    options.key_prefix += protocol::EncodeRowKeyPrefix(id);
+  return options.key_prefix.size() <= protocol::kMaxKeyBytes ? options : ChangeOptions{};
+}
+
 }  // namespace
 
 PartCapture::PartCapture(Client& client, PartOutput& output, const DumpOptions& options)
@@ -146,9 +154,7 @@ uint64_t PartCapture::ReadStreams() {
   std::bitset<kSlotCount> read_slots;
   for (const ChangeItem& item : stream_reads_) read_slots.set(item.cursor.slot);
   SLOTKV_CHECK(read_slots.count() == stream_reads_.size(), "stream_reads_ repeats a slot");
-  const std::vector<protocol::TableId>& table_ids = output_.GetTableIds();
-  ReadChanges(client_, {table_ids.size() == 1 ? protocol::EncodeRowKeyPrefix(table_ids[0]) : ""},
-              stream_reads_);
+  ReadChanges(client_, MakeChangeOptions(output_.GetTableIds()), stream_reads_);
   // A late slot gets the whole timeout once the others have finished.
   const bool has_progressed =
       std::ranges::count(stream_reads_, Status::kOk, &ChangeItem::status) > 0;

@@ -225,7 +225,8 @@ class RestoreRun {
   }
 
   WriteCheckpoint LoadCheckpoint(const Part& part) const {
-    return {client_, 0, ComputeCheckpointId(input_.GetInputId(), part)};
+    return {client_, 0, ComputeCheckpointId(input_.GetInputId(), part),
+            input_.HasSelection() ? input_.GetJobName() : ""};
   }
 
   std::vector<WriteCheckpoint> LoadAllCheckpoints() const {

@@ -6,6 +6,7 @@
 #include "base/checksum.h"
 #include "base/throw_error.h"
 #include "client/table/table_format.h"
+#include "protocol/catalog/job_names.h"
 #include "protocol/catalog/table_definition.h"
 
 namespace slotkv::bulk {
@@ -61,12 +62,12 @@ void RestoreInput::SelectTables(std::span<const std::string> references) {
     ThrowError("{} tables are selected; the limit is {}", tables_by_name.size(),
                protocol::kMaxPageTableCount);
   }
-  uint64_t name_hash = 0;
+  std::vector<std::string_view> names;
   for (const auto& [name, table] : tables_by_name) {
-    name_hash = ComputeChecksum(name, name_hash);
+    names.push_back(name);
     input_id_ = std::max<uint64_t>(ComputeChecksum(AsBytes(table->id), input_id_), 1);
   }
-  job_name_ = fmt::format("tables {:016x}", name_hash);
+  job_name_ = protocol::FormatRestoreName(names);
   for (const auto& [name, table] : tables_by_name) {
     key_classes_[table->id] = tables_.size();
     tables_.push_back({.definition = table->definition,

@@ -63,7 +63,8 @@ std::string_view DescribeStatus(Status status) {
     case Status::kCancelled:
       return "The client was closed or the call was interrupted; the operation had no effect.";
     case Status::kPermissionDenied:
-      return "The password is read-only; the write had no effect.";
+      return "Permission denied: the password is read-only, or its credential lacks a table "
+             "pattern, key pattern or take_cuts that the call needs. The operation had no effect.";
     case Status::kTableDropped:
       return "The table was dropped.";
     case Status::kTableReplaced:

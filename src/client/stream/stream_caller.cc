@@ -75,6 +75,7 @@ void StreamCaller::SleepFor(Duration duration) const {
 StreamRequest StreamCaller::MakeRequest(NodeId node, protocol::StreamItemHeader header,
                                         std::string_view list) const {
   if (options_.is_table_stream) header.flags |= protocol::StreamItemHeader::kTableFlag;
+  if (options_.is_table_list) header.flags |= protocol::StreamItemHeader::kTableListFlag;
   return {header.slot, node, protocol::EncodeStreamItem({header, options_.key_prefix, list})};
 }
 

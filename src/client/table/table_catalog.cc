@@ -71,19 +71,23 @@ Table CheckSchema(Table table, const TableSchema& schema) {
   return table;
 }
 
-// Reads keys of 256 slots, and returns the first failure or kOk. CRC16 is a bijection of two-byte
-// keys, so the values of `sample_index` together cover every slot.
-Status ProbeSlots(Client& client, uint8_t sample_index) {
-  std::array<std::array<uint8_t, 2>, 256> keys{};
+// Reads keys of 256 slots, and returns the first failure or kOk. CRC16 is a bijection of the last
+// two bytes of a key, so the values of `sample_index` together cover every slot. The keys have the
+// prefix of `table_id`, so that a credential for that table suffices.
+Status ProbeSlots(Client& client, protocol::TableId table_id, uint8_t sample_index) {
+  std::array<std::string, 256> keys;
   std::array<GetItem, keys.size()> items;
   for (size_t index = 0; index < keys.size(); ++index) {
-    keys[index] = {sample_index, static_cast<uint8_t>(index)};
-    items[index].key = AsBytes(keys[index]);
+    keys[index] = protocol::EncodeRowKeyPrefix(table_id) + static_cast<char>(sample_index) +
+                  static_cast<char>(index);
+    items[index].key = keys[index];
   }
   client.GetBatch(items);
   for (const GetItem& item : items) {
     using enum Status;
-    if (item.status != kOk && item.status != kNotFound && item.status != kBufferTooSmall) {
+    // The keys are denied once a concurrent drop has removed the table's record.
+    if (item.status != kOk && item.status != kNotFound && item.status != kBufferTooSmall &&
+        item.status != kPermissionDenied) {
       return item.status;
     }
   }
@@ -112,7 +116,7 @@ TableRecord DropAndWait(Client& client, const TableRecord& table, uint64_t max_d
     client::BatchAccess::SleepUntil(client, client::BatchAccess::GetTime(client) + kPollInterval);
     Status status = client.IsInterrupted() ? Status::kCancelled : Status::kOk;
     if (status == Status::kOk && (poll_count + 1) % kPollCountPerProbe == 0) {
-      status = ProbeSlots(client, static_cast<uint8_t>(poll_count / kPollCountPerProbe));
+      status = ProbeSlots(client, table.id, static_cast<uint8_t>(poll_count / kPollCountPerProbe));
     }
     if (status == Status::kOk) continue;
     throw TableError(TableError::Code::kRequestFailed,

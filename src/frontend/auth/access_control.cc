@@ -42,9 +42,9 @@ void AccessControl::ApplyPolicy(Connection& connection) {
   if (client.is_peer) return;
   bool is_accepted = client.transport != Transport::kPlaintext || !policy_.is_tls_required;
   if (client.is_authenticated) {
-    const std::optional<Role> role = credentials_.FindRole(kDefaultUser, client.password_digest);
-    client.role = role.value_or(Role::kReadOnly);
-    is_accepted &= role.has_value();
+    const auto identity = credentials_.FindIdentity(kDefaultUser, client.password_digest);
+    client.identity = identity.value_or(Identity{.credential = client.identity.credential});
+    is_accepted &= identity.has_value();
   }
   if (!is_accepted && connection.IsOpen()) connection.CloseAfterReplies();
 }
@@ -87,14 +87,14 @@ absl::Status AccessControl::Authenticate(Connection& connection, std::string_vie
     password = pinned->secret;
   }
   const PasswordDigest digest = ComputePasswordDigest(password);
-  const std::optional<Role> role = credentials_.FindRole(user, digest);
-  if (!role.has_value()) {
+  const std::optional<Identity> identity = credentials_.FindIdentity(user, digest);
+  if (!identity.has_value()) {
     stats_.authentication_failure_count.Add();
     if (++client.authentication_failure_count >= kMaxFailureCount) connection.CloseAfterReplies();
     return absl::UnauthenticatedError("the password is incorrect");
   }
   client.is_authenticated = true;
-  client.role = *role;
+  client.identity = *identity;
   client.password_digest = digest;
   RemoveUnauthenticatedConnection(client.id);
   return absl::OkStatus();

@@ -39,7 +39,8 @@ class AccessControl {
 
   // The caller then passes each open connection to ApplyPolicy().
   void SetPolicy(const server::ClientAccessPolicy& policy);
-  // Updates the connection's role, or closes it if its password or plaintext is no longer accepted.
+  // Updates the connection's identity, or closes it if its password or plaintext is no longer
+  // accepted.
   void ApplyPolicy(Connection& connection);
 
   void AddConnection(Connection& connection);
@@ -56,11 +57,12 @@ class AccessControl {
   void AuthenticateWithoutPassword(Connection& connection);
   // Returns whether `client` has `required_role`, and counts a denial.
   bool CheckRole(const ClientState& client, Role required_role) {
-    if (client.role >= required_role) [[likely]]
+    if (client.identity.role >= required_role) [[likely]]
       return true;
-    stats_.permission_denial_count.Add();
+    CountDenial();
     return false;
   }
+  void CountDenial() { stats_.permission_denial_count.Add(); }
   void ReportTlsFailure(const absl::Status& status);
 
   // Records the memory of an unauthenticated connection. Past the limit, connections that hold

@@ -1,9 +1,20 @@
 #pragma once
 
+#include <memory>
+
 #include "base/secrets.h"
 #include "io/net/tls_stream.h"
 
+namespace slotkv::frontend {
+class NamedCredential;
+}
+
 namespace slotkv::server {
+
+struct CredentialEntry {
+  std::shared_ptr<const frontend::NamedCredential> credential;
+  Secrets passwords;
+};
 
 // Who may use the client port. No password is in two lists.
 struct ClientAccessPolicy {
@@ -15,6 +26,7 @@ struct ClientAccessPolicy {
   Secrets admin_passwords;  // Empty: the read-write passwords have the admin role.
   io::TlsEndpoint tls;
   bool is_tls_required = false;
+  std::vector<CredentialEntry> named_credentials;
 };
 
 }  // namespace slotkv::server

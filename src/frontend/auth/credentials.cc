@@ -3,14 +3,27 @@
 #include <openssl/crypto.h>
 #include <openssl/sha.h>
 
+#include <algorithm>
+
 #include "base/check.h"
 #include "base/cluster_id.h"
+#include "frontend/auth/named_credential.h"
 
 namespace slotkv::frontend {
+namespace {
 
-std::string_view GetUserName(Role role) {
-  constexpr std::array kNames = {"read-only", "read-write", "admin"};
-  return kNames[static_cast<size_t>(role)];
+constexpr std::array<std::string_view, 3> kRoleNames = {"read-only", "read-write", "admin"};
+
+}  // namespace
+
+std::string_view GetUserName(Role role) { return kRoleNames[static_cast<size_t>(role)]; }
+
+bool IsReservedUserName(std::string_view name) {
+  return name == kDefaultUser || std::ranges::count(kRoleNames, name) > 0;
+}
+
+std::string_view Identity::GetName() const {
+  return credential != nullptr ? credential->GetName() : GetUserName(role);
 }
 
 // A new request type is closed to every other role until it is listed here.
@@ -55,25 +68,32 @@ PasswordDigest ComputePasswordDigest(std::string_view password) {
 Credentials::Credentials(const server::ClientAccessPolicy& policy) {
   const auto add_entries = [&](const Secrets& passwords, Role configured_role, Role granted_role) {
     for (const std::string& password : passwords) {
-      entries_.push_back({ComputePasswordDigest(password), configured_role, granted_role});
+      entries_.push_back(
+          {ComputePasswordDigest(password), GetUserName(configured_role), {granted_role}});
     }
   };
   add_entries(policy.read_only_passwords, Role::kReadOnly, Role::kReadOnly);
   add_entries(policy.read_write_passwords, Role::kReadWrite,
               policy.admin_passwords.empty() ? Role::kAdmin : Role::kReadWrite);
   add_entries(policy.admin_passwords, Role::kAdmin, Role::kAdmin);
+  for (const auto& [credential, passwords] : policy.named_credentials) {
+    for (const std::string& password : passwords) {
+      entries_.push_back(
+          {ComputePasswordDigest(password), credential->GetName(), {Role::kReadWrite, credential}});
+    }
+  }
 }
 
-std::optional<Role> Credentials::FindRole(std::string_view user,
-                                          const PasswordDigest& digest) const {
-  const Entry open_entry{digest, Role::kReadWrite, Role::kAdmin};
+std::optional<Identity> Credentials::FindIdentity(std::string_view user,
+                                                  const PasswordDigest& digest) const {
+  const Entry open_entry{digest, GetUserName(Role::kReadWrite), {Role::kAdmin}};
   const Entry* match = entries_.empty() ? &open_entry : nullptr;
   for (const Entry& entry : entries_) {
     if (CRYPTO_memcmp(entry.digest.data(), digest.data(), digest.size()) == 0) match = &entry;
   }
-  if (match != nullptr && (user == kDefaultUser || user == GetUserName(match->configured_role) ||
-                           user == GetUserName(match->granted_role))) {
-    return match->granted_role;
+  if (match != nullptr && (user == kDefaultUser || user == match->configured_name ||
+                           user == match->identity.GetName())) {
+    return match->identity;
   }
   return std::nullopt;
 }

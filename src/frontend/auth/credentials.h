@@ -19,6 +19,8 @@ enum class Role : uint8_t { kReadOnly, kReadWrite, kAdmin };
 inline constexpr std::string_view kDefaultUser = "default";
 
 std::string_view GetUserName(Role role);
+// Returns whether `name` is kDefaultUser or the name of a role.
+bool IsReservedUserName(std::string_view name);
 Role GetRequiredRole(protocol::FrameType type);
 
 // A password of the form CLUSTER_ID:SECRET, which only that cluster accepts.
@@ -33,19 +35,29 @@ using PasswordDigest = std::array<unsigned char, 32>;
 
 PasswordDigest ComputePasswordDigest(std::string_view password);
 
+// What a password proves.
+struct Identity {
+  // The name of the credential, or else of the role.
+  std::string_view GetName() const;
+
+  Role role = Role::kReadOnly;
+  // If set, a request needs the decision of an Authorizer as well as the role.
+  std::shared_ptr<const NamedCredential> credential;
+};
+
 class Credentials {
  public:
   explicit Credentials(const server::ClientAccessPolicy& policy);
 
-  // Returns the role that a password proves, unless `user` names another one. Its duration does not
-  // depend on the contents or the length of any password.
-  std::optional<Role> FindRole(std::string_view user, const PasswordDigest& digest) const;
+  // Returns the identity that a password proves, unless `user` names another one. Its duration does
+  // not depend on the contents or the length of any password.
+  std::optional<Identity> FindIdentity(std::string_view user, const PasswordDigest& digest) const;
 
  private:
   struct Entry {
     PasswordDigest digest;
-    Role configured_role;
-    Role granted_role;
+    std::string_view configured_name;  // `identity` can have a higher role.
+    Identity identity;
   };
 
   std::vector<Entry> entries_;

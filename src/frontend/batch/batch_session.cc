@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/check.h"
+#include "frontend/auth/authorizer.h"
 #include "frontend/batch/frame_prefetch.h"
 #include "frontend/core.h"
 #include "protocol/catalog/table_view.h"
@@ -206,6 +207,8 @@ size_t BatchSession::BeginFrame(std::string_view input) {
     FailFrame(*error);
     return 0;
   }
+  const NamedCredential* const credential = connection_.GetClient().identity.credential.get();
+  if (credential != nullptr && !AuthorizeFrame(*credential, body)) return 0;
   if (header_.type == FrameType::kHello) {
     ExecuteHello(body);
     return frame_size;
@@ -248,6 +251,16 @@ size_t BatchSession::BeginFrame(std::string_view input) {
   item_index_ = 0;
   is_discarding_ = false;
   return frame_size - remaining_bytes_;
+}
+
+bool BatchSession::AuthorizeFrame(const NamedCredential& credential, std::string_view body) {
+  const Authorizer authorizer(credential, core_.GetTables().GetNames());
+  const Decision decision = authorizer.AuthorizeFrame(header_, body);
+  if (decision == Decision::kAllow) return true;
+  if (decision == Decision::kDeny) core_.GetAccessControl().CountDenial();
+  FailFrame({decision == Decision::kDeny ? ErrorCode::kPermissionDenied : ErrorCode::kOverloaded,
+             authorizer.DescribeRefusal(decision)});
+  return false;
 }
 
 replication::ReadTime BatchSession::ComputeReadTime(const protocol::RequestTiming& timing,
@@ -562,14 +575,20 @@ bool BatchSession::ExecuteGetRoutes(MapVersion known_version) {
 }
 
 void BatchSession::StartCatalogRequest(std::string_view body) {
-  if (!core_.GetCatalogPath().StartRequest(connection_, header_, body)) {
+  if (!core_.GetCatalogPath().StartRequest(connection_, header_, body,
+                                           connection_.GetClient().identity.credential)) {
     WriteReply(FrameType::kCatalogReply, header_.tag, EncodeCatalogOverloadReply());
   }
 }
 
 void BatchSession::FinishCatalogRequest(Operation& operation) {
-  const std::string& reply = static_cast<CatalogOperation&>(operation).reply;
-  WriteReply(FrameType::kCatalogReply, operation.tag, reply);
+  const auto& request = static_cast<CatalogOperation&>(operation);
+  if (request.is_denied) {
+    WriteReply(FrameType::kError, request.tag,
+               static_cast<char>(ErrorCode::kPermissionDenied) + request.reply);
+  } else {
+    WriteReply(FrameType::kCatalogReply, request.tag, request.reply);
+  }
   connection_.ReleaseOperation(operation);
 }
 

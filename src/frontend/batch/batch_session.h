@@ -35,6 +35,8 @@ class BatchSession final : public Session {
   // Answers get or scan items with kUnavailable.
   size_t RefuseReads(std::string_view items);
   bool HasFrameExpired() const;
+  // Fails the frame of `header_`, and returns false, unless `credential` permits all of its items.
+  bool AuthorizeFrame(const NamedCredential& credential, std::string_view body);
 
   replication::ReadTime ComputeReadTime(const protocol::RequestTiming& timing,
                                         const protocol::ClockClaim& claim);

@@ -1,8 +1,9 @@
 #include "frontend/execution/catalog_path.h"
 
 #include "base/check.h"
+#include "frontend/auth/authorizer.h"
 #include "frontend/core.h"
-#include "protocol/catalog/catalog_request.h"
+#include "protocol/catalog/table_view.h"
 
 namespace slotkv::frontend {
 namespace {
@@ -17,7 +18,8 @@ size_t EstimateMemoryBytes(const protocol::CatalogRequest& request, size_t body_
 }  // namespace
 
 bool CatalogPath::StartRequest(RequestContext& context, const protocol::FrameHeader& header,
-                               std::string_view body) {
+                               std::string_view body,
+                               std::shared_ptr<const NamedCredential> credential) {
   if (operation_count_ == kMaxOperationCount || !context.GetBudget().CanHoldOperation()) {
     return false;
   }
@@ -27,6 +29,8 @@ bool CatalogPath::StartRequest(RequestContext& context, const protocol::FrameHea
   ++operation_count_;
   CatalogOperation& operation = pool_.Acquire(OperationType::kCatalog, context);
   operation.tag = header.tag;
+  if (credential != nullptr) operation.request = *request;
+  operation.credential = std::move(credential);
   context.AddOperation();
   context.ChargeOperation(operation, EstimateMemoryBytes(*request, body.size()),
                           /*is_held=*/true);
@@ -41,10 +45,28 @@ bool CatalogPath::StartRequest(RequestContext& context, const protocol::FrameHea
 
 void CatalogPath::PostReply(CatalogOperation& operation, std::string reply) {
   core_.GetNode().context.control_loop.Post(core_.GetLoop().GetIndex(),
-                                            [&operation, reply = std::move(reply)]() mutable {
+                                            [this, &operation, reply = std::move(reply)]() mutable {
                                               operation.reply = std::move(reply);
+                                              if (operation.credential != nullptr)
+                                                FilterReply(operation);
                                               operation.context->CompleteOperation(operation);
                                             });
+}
+
+void CatalogPath::FilterReply(CatalogOperation& operation) {
+  const Authorizer authorizer(*operation.credential, core_.GetTables().GetNames());
+  auto reply = DecodeRecord<protocol::CatalogReply>(operation.reply).value();
+  const Decision decision = authorizer.FilterCatalogReply(operation.request, reply);
+  operation.is_denied = decision == Decision::kDeny;
+  if (operation.is_denied) {
+    core_.GetAccessControl().CountDenial();
+    operation.reply = authorizer.DescribeRefusal(decision);
+    return;
+  }
+  if (decision == Decision::kRetry) {
+    reply = {protocol::CatalogStatus::kUnavailable, authorizer.DescribeRefusal(decision)};
+  }
+  operation.reply = EncodeRecord(reply);
 }
 
 std::string EncodeCatalogOverloadReply() {

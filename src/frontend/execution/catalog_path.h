@@ -1,16 +1,20 @@
 #pragma once
 
 #include "frontend/execution/operation.h"
-#include "protocol/batch_format.h"
+#include "protocol/catalog/catalog_request.h"
 
 namespace slotkv::frontend {
 
 class Core;
+class NamedCredential;
 
 struct CatalogOperation final : Operation {
   size_t GetMemoryBytes() const { return sizeof(*this) + reply.capacity(); }
 
-  std::string reply;  // An encoded CatalogReply.
+  std::string reply;  // An encoded CatalogReply, or the error message if `is_denied`.
+  bool is_denied = false;
+  std::shared_ptr<const NamedCredential> credential;
+  protocol::CatalogRequest request;  // Only with a `credential`.
 };
 
 // Passes the catalog requests of one core's connections to the control loop. A request can take
@@ -25,8 +29,9 @@ class CatalogPath {
 
   // Returns false if the core already has kMaxOperationCount requests, or `context` may hold no
   // more. Requires: `header` and `body` are a valid kReadCatalog or kChangeCatalog frame.
+  // If `credential` is set, the reply has only what it may see.
   bool StartRequest(RequestContext& context, const protocol::FrameHeader& header,
-                    std::string_view body);
+                    std::string_view body, std::shared_ptr<const NamedCredential> credential);
   void Recycle(CatalogOperation& operation) {
     --operation_count_;
     pool_.Release(operation);
@@ -35,6 +40,7 @@ class CatalogPath {
  private:
   // Threads: the control loop.
   void PostReply(CatalogOperation& operation, std::string reply);
+  void FilterReply(CatalogOperation& operation);
 
   Core& core_;
   OperationPool<CatalogOperation> pool_{0};

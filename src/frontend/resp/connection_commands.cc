@@ -203,14 +203,16 @@ void ExecuteClientInfo(CommandCall& call) {
   Connection& connection = call.session.GetConnection();
   call.reply.AddText(fmt::format(
       "id={} name={} age={} idle=0 flags={} db=0 sub=0 psub=0 multi=-1 qbuf=0 qbuf-free=0 "
-      "argv-mem=0 obl=0 oll=0 omem={} tot-mem={} cmd=client|info user=default resp={} lib-name={} "
+      "argv-mem=0 obl=0 oll=0 omem={} tot-mem={} cmd=client|info user={} resp={} lib-name={} "
       "lib-ver={} role={} tls={:d} core={}\n",
       client.id, client.name,
       (connection.GetArrivalTime() - client.connect_time) / std::chrono::seconds(1),
       client.allows_follower_reads ? 'r' : 'N', connection.GetStream().GetOutputBytes(),
-      connection.GetFlowControl().GetMemoryBytes(), static_cast<int>(client.resp_version),
-      client.library_name, client.library_version, GetUserName(client.role),
-      client.transport == Transport::kTls, GetCore(call).GetLoop().GetIndex()));
+      connection.GetFlowControl().GetMemoryBytes(),
+      client.identity.credential != nullptr ? client.identity.GetName() : kDefaultUser,
+      static_cast<int>(client.resp_version), client.library_name, client.library_version,
+      client.identity.GetName(), client.transport == Transport::kTls,
+      GetCore(call).GetLoop().GetIndex()));
 }
 
 }  // namespace slotkv::frontend

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/instrumentation.h"
+#include "frontend/auth/authorizer.h"
 #include "frontend/core.h"
 #include "frontend/forwarding/key_count.h"
 #include "frontend/resp/command_prefetch.h"
@@ -10,6 +11,7 @@
 #include "frontend/resp/conditional_commands.h"
 #include "frontend/resp/read_replies.h"
 #include "frontend/resp/scan_command.h"
+#include "protocol/catalog/table_view.h"
 #include "protocol/resp_get.h"
 #include "protocol/routing_table.h"
 
@@ -424,6 +426,10 @@ inline bool RespSession::StageGet(const protocol::RespCommand& command, size_t e
 inline bool RespSession::StageKey(std::string_view key, size_t end_offset) {
   const ClientState& client = connection_.GetClient();
   if (!client.is_authenticated || client.is_in_transaction) return false;
+  if (const NamedCredential* const credential = client.identity.credential.get()) {
+    const Authorizer authorizer(*credential, core_.GetTables().GetNames());
+    if (authorizer.AuthorizeKey(key, Permission::kRead) != Decision::kAllow) return false;
+  }
   ReadStage& stage = core_.GetReadPath().GetStage();
   stage.AddKey(key, end_offset);
   const SlotId slot = stage.lookups[stage.size - 1].slot;
@@ -537,12 +543,8 @@ void RespSession::ExecuteCommand(Arguments arguments) {
   } else if (!connection_.GetClient().is_authenticated &&
              spec->access != CommandSpec::Access::kBeforeAuthentication) {
     call.reply.AddError(kAuthenticationError);
-  } else if (!core_.GetAccessControl().CheckRole(connection_.GetClient(),
-                                                 spec->GetRequiredRole())) {
-    call.reply.AddError(fmt::format(
-        "NOPERM User {} has no permissions to run the '{}' command; it needs the {} password",
-        GetUserName(connection_.GetClient().role), spec->name,
-        GetUserName(spec->GetRequiredRole())));
+  } else if (const std::string error = CheckPermission(*spec, arguments); !error.empty()) {
+    call.reply.AddError(error);
   } else if (connection_.GetClient().is_in_transaction && !IsAllowedInTransaction(*spec)) {
     call.reply.AddError(fmt::format(
         "ERR transactions are not supported, so '{}' was not executed; send it without MULTI",
@@ -553,6 +555,23 @@ void RespSession::ExecuteCommand(Arguments arguments) {
   }
   if (connection_.GetStall() == Stall::kNone) core_.GetStats().command_count.Add();
   FinishReply();
+}
+
+std::string RespSession::CheckPermission(const CommandSpec& spec, Arguments arguments) {
+  const Identity& identity = connection_.GetClient().identity;
+  AccessControl& access = core_.GetAccessControl();
+  if (!access.CheckRole(connection_.GetClient(), spec.GetRequiredRole())) {
+    return fmt::format(
+        "NOPERM User {} has no permissions to run the '{}' command; it needs the {} password",
+        identity.GetName(), spec.name, GetUserName(spec.GetRequiredRole()));
+  }
+  if (identity.credential == nullptr) return {};
+  const Authorizer authorizer(*identity.credential, core_.GetTables().GetNames());
+  const Decision decision = authorizer.AuthorizeCommand(spec, arguments);
+  if (decision == Decision::kAllow) return {};
+  if (decision == Decision::kDeny) access.CountDenial();
+  return fmt::format("{} {}", decision == Decision::kDeny ? "NOPERM" : GetRefusalCode(),
+                     authorizer.DescribeRefusal(decision));
 }
 
 bool RespSession::HasTimedOutInput() const {

@@ -77,6 +77,8 @@ class RespSession final : public Session {
   // Writes the run of available values that begins at key `begin`. Returns where it ends.
   size_t WriteStagedValues(size_t begin, size_t count);
   void ExecuteCommand(Arguments arguments);
+  // Returns the error for a command that the client's role or credential does not permit, or "".
+  std::string CheckPermission(const CommandSpec& spec, Arguments arguments);
   void QueueOperation(Operation& operation);
 
   CommandRouter& GetRouter();

@@ -102,6 +102,13 @@ void ExecuteScan(CommandCall& call) {
   if (scan != nullptr) call.session.AddBarrier(*scan);
 }
 
+std::string GetScannedKeyPrefix(Arguments arguments) {
+  ScanOptions options;
+  ParseOptions(arguments.subspan(2), options);  // ExecuteScan() reports an error.
+  const absl::StatusOr<ScanRequest> request = MakeRequest(/*cursor=*/0, options);
+  return request.ok() ? request->key_prefix : "";
+}
+
 absl::StatusOr<ScanRequest> DecodeClusterScan(Core& core, Arguments arguments) {
   uint64_t cursor = 0;
   ScanOptions options;

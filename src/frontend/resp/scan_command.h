@@ -8,6 +8,8 @@
 namespace slotkv::frontend {
 
 void ExecuteScan(CommandCall& call);
+// Returns a prefix of every key that the SCAN command `arguments` can list.
+std::string GetScannedKeyPrefix(Arguments arguments);
 // Returns the request for the arguments of an OperationType::kClusterScan, on the leader.
 absl::StatusOr<ScanRequest> DecodeClusterScan(Core& core, Arguments arguments);
 

@@ -96,7 +96,7 @@ void VisitMatchingMutations(const StreamOperation& operation, const protocol::Lo
                             Visitor visit) {
   for (ByteReader reader(entry.mutations); !reader.IsAtEnd();) {
     const protocol::Mutation mutation = protocol::ReadMutation(reader);
-    if (mutation.key.starts_with(operation.item.key_prefix)) visit(mutation);
+    if (operation.item.SelectsKey(mutation.key)) visit(mutation);
   }
 }
 

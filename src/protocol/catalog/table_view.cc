@@ -13,7 +13,8 @@ TableView::TableView(const Catalog& catalog, MapVersion map_version)
       last_table_id_(catalog.GetLastTableId()),
       version_(catalog.GetVersion()),
       map_version_(map_version),
-      tasks_(ListSlotTasks(catalog)) {
+      tasks_(ListSlotTasks(catalog)),
+      names_(catalog) {
   definition_indexes_.reserve(catalog.GetTables().size());
   for (const auto& [table_id, table] : catalog.GetTables()) {
     if (!table.IsServed()) continue;

@@ -8,6 +8,7 @@
 #include "base/bytes.h"
 #include "protocol/batch_format.h"
 #include "protocol/catalog/catalog_records.h"
+#include "protocol/catalog/name_index.h"
 #include "protocol/catalog/row_key.h"
 #include "protocol/catalog/slot_task.h"
 
@@ -63,6 +64,7 @@ class TableView {
 
   MapVersion GetMapVersion() const { return map_version_; }
   const std::vector<SlotTask>& GetTasks() const { return tasks_; }
+  const NameIndex& GetNames() const { return names_; }
 
  private:
   static uint64_t LoadPrefix(const char* key) {
@@ -87,6 +89,7 @@ class TableView {
   MapVersion map_version_ = 0;
   std::vector<WriterToken> tokens_;  // Sorted.
   std::vector<SlotTask> tasks_;
+  NameIndex names_;
 };
 
 }  // namespace slotkv::protocol

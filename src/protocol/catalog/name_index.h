@@ -1,0 +1,43 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <vector>
+
+#include "protocol/catalog/row_key.h"
+
+namespace slotkv::protocol {
+
+class Catalog;
+
+// Maps the table IDs and the writer tokens of one catalog to table names. The name of an ID never
+// changes, so an outdated index lacks entries but has no wrong one. Immutable.
+class NameIndex {
+ public:
+  // The index of a node that lacks the catalog.
+  NameIndex() = default;
+  explicit NameIndex(const Catalog& catalog);
+
+  // Returns null if the catalog has no record of `table_id`, in any state.
+  const std::string* FindTableName(TableId table_id) const {
+    const auto entry = table_names_.find(table_id);
+    return entry == table_names_.end() ? nullptr : &entry->second;
+  }
+  // Returns the tables of a running job, or null. A restore that may have any table has none.
+  const std::vector<std::string>* FindJobTableNames(WriterToken token) const {
+    const auto entry = job_table_names_.find(token);
+    return entry == job_table_names_.end() ? nullptr : &entry->second;
+  }
+
+  // Each returns whether only a later catalog can have its argument.
+  bool IsLaterTable(TableId table_id) const { return table_id > last_table_id_; }
+  bool IsLaterToken(WriterToken token) const { return token > version_; }
+
+ private:
+  absl::flat_hash_map<TableId, std::string> table_names_;
+  absl::flat_hash_map<WriterToken, std::vector<std::string>> job_table_names_;
+  TableId last_table_id_ = 0;
+  CatalogVersion version_ = 0;
+};
+
+}  // namespace slotkv::protocol

@@ -1,0 +1,3 @@
+add_executable(fuzz_credentials main.cc)
+target_link_libraries(fuzz_credentials PRIVATE slotkv_server_config)
+target_link_options(fuzz_credentials PRIVATE -fsanitize=fuzzer)
