@@ -90,7 +90,7 @@ test-clients:
 		--basetemp=build/test/clients --valkey-server=$(CURDIR)/build/valkey/bin/valkey-server
 	micromamba create --yes --quiet --prefix $(CURDIR)/build/numpy2 --channel conda-forge \
 		python=3.11 'numpy>=2' psutil pytest pytest-xdist redis-py 'pytorch=*=cpu_generic*' \
-		pyarrow-core libparquet safetensors
+		pyarrow-core libparquet safetensors 'feast>=0.59'
 	build/numpy2/bin/python -m pytest tests/frameworks tests/python/test_python_arguments.py \
 		tests/python/test_python_tables.py tests/python/test_python_multi_table.py \
 		--numprocesses=3 --dist=loadgroup --port-range=$(PORT_RANGE) --basetemp=build/test/numpy2 \
