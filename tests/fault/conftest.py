@@ -12,11 +12,12 @@ def pytest_addoption(parser):
     parser.addoption("--random-seed", type=int, default=1,
                      help="selects the faults, their victims and the recorded operations")
     parser.addoption("--duration-seconds", type=float, default=60,
-                     help="of long_run.py, and of each saturated load in failover_benchmark.py")
+                     help="of long_run.py, soak.py, and failover_benchmark.py's saturated loads")
     parser.addoption("--settle-seconds", type=float, default=45,
                      help="before scale_benchmark.py measures idle nodes; idle connections close")
     parser.addoption("--round-count", type=int, default=1,
                      help="of all faults in client_long_run.py")
+    parser.addoption("--client-count", type=int, default=3400, help="of fleet_run.py")
     parser.addoption("--trial-count", type=int, default=20,
                      help="of each fault in failover_benchmark.py")
 

@@ -29,10 +29,20 @@ class Experiment:
         self.random = random.Random(random_seed)
         self.firewall = None
         self.nodes = []
+        self.protected_nodes = []  # Never a random victim.
         self.max_fault_seconds = MIN_FAULT_SECONDS
         self.recorder = None
+        self.load_report = None  # Of the main job, once it has stopped.
         self._bench = None
         self._bench_process = None
+
+    def use_tls_and_passwords(self):
+        """Call it before start_cluster(tls=True)."""
+        self.cluster.programs.environment |= {
+            "SLOTKV_PASSWORD": "client password",
+            "SLOTKV_PEER_SECRET": "peer secret",
+            "SLOTKV_TLS_CA_FILE": str(self.cluster.directory / "tls" / "ca.pem"),
+        }
 
     def start_cluster(self, node_count, server_options=(), **settings):
         self.cluster.run_local(
@@ -90,7 +100,7 @@ class Experiment:
         self._bench_process.send_signal(signal.SIGINT)
         self.recorder.stop_recording()
         self.recorder.check_history()
-        report = read_report(self._bench_process)
+        report = self.load_report = read_report(self._bench_process)
         for kind in ("lookups", "updates"):
             print(f"Main job {kind}: {report[kind]['count']}, "
                   f"{report[kind]['per_second']:.0f} per second, errors {report[kind]['errors']}")
@@ -98,9 +108,12 @@ class Experiment:
         assert report["updates"]["count"] > 0
         assert report["lookups"]["errors"] == {}
         assert set(report["updates"]["errors"]) <= ({"unknown_outcome"} if has_outage else set())
-        self._bench.run_command("verify", seed=self.cluster.seed)
+        self.verify_rows(self.cluster)
         self.wait_until_settled()
         print(self.cluster.run_cli("cluster", "verify", "--json").stdout.decode())
+
+    def verify_rows(self, cluster):
+        self._bench.run_command("verify", seed=cluster.seed)
 
     def log_event(self, text):
         print(f"{datetime.datetime.utcnow():%H:%M:%S.%f} {text}", flush=True)
@@ -127,7 +140,8 @@ class Experiment:
 
     def choose_victim(self, node=None):
         """Returns `node` or a random one, and sends later commands to another."""
-        node = self.random.choice(self.nodes) if node is None else node
+        if node is None:
+            node = self.random.choice(self.list_other_nodes(*self.protected_nodes))
         self.cluster.seed = self.cluster.get_address(self.list_other_nodes(node)[0])
         self.log_event(f"  victim: node {node}")
         return node

@@ -5,12 +5,7 @@ from experiment import SMALL_NODES
 
 
 def test_process_faults_under_tls(experiment):
-    cluster = experiment.cluster
-    cluster.programs.environment |= {
-        "SLOTKV_PASSWORD": "client password",
-        "SLOTKV_PEER_SECRET": "peer secret",
-        "SLOTKV_TLS_CA_FILE": str(cluster.directory / "tls" / "ca.pem"),
-    }
+    experiment.use_tls_and_passwords()
     experiment.start_cluster(4, ["spin-interval=0"], tls=True, **SMALL_NODES)
     experiment.load_rows(key_count=20_000, rate=10_000, lookups_per_update=4, delete_share=0.1)
     experiment.start_load()
