@@ -2,7 +2,8 @@
 install(TARGETS slotkv slotkv-server slotkv-bench slotkv-check)
 install(DIRECTORY docs/ DESTINATION share/doc/slotkv)
 install(FILES CHANGELOG.md DESTINATION share/doc/slotkv)
-install(DIRECTORY benchmarks/workloads packaging/monitoring DESTINATION share/slotkv)
+install(DIRECTORY benchmarks/workloads packaging/container packaging/monitoring
+        DESTINATION share/slotkv)
 install(DIRECTORY examples DESTINATION share/slotkv PATTERN __pycache__ EXCLUDE PATTERN build EXCLUDE)
 # These two are outside the prefix, so `cmake --install` omits them.
 install(FILES packaging/slotkv.service DESTINATION /lib/systemd/system

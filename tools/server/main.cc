@@ -15,6 +15,7 @@
 #include "control/membership/registrar.h"
 #include "control/metadata/etcd_store.h"
 #include "io/disk/posix_file_system.h"
+#include "io/loop/ring.h"
 #include "io/loop/runtime.h"
 #include "server/node.h"
 #include "tools/common/errors.h"
@@ -179,11 +180,12 @@ int RunProgram(int argc, char** argv) {
   app.set_version_flag("--version", SLOTKV_VERSION);
   ServerConfigLoader loader(app, ReadResourceLimits());
   bool is_check_only = false;
-  app.add_flag("--check-config", is_check_only, "Validate the configuration and exit");
+  app.add_flag("--check-config", is_check_only, "Check the configuration and io_uring, and exit");
   try {
     ReserveStandardDescriptors();
     app.parse(argc, argv);
     ServerConfig config = loader.Load();
+    ThrowIfError(io::Ring::CheckAvailability());
     if (is_check_only) {
       fmt::print("Node {}: {} cores, {} bytes of memory, {} bytes of disk, clients on {}\n",
                  config.node.node, config.runtime.serving_loop_count, config.node.memory_bytes,

@@ -41,6 +41,13 @@ std::string NormalizeAddress(Text text) {
   return FormatAddress(GetValueOrThrow(ParseAddress(text)));
 }
 
+// Also accepts NAME-ID, which is how a StatefulSet names its pods.
+NodeId ParseNodeId(Text text) {
+  const size_t hyphen_index = text.rfind('-');
+  const bool has_name = absl::ascii_isalpha(text.front()) && hyphen_index != std::string::npos;
+  return ParseInteger(has_name ? text.substr(hyphen_index + 1) : text, 0, kMaxNodeCount - 1);
+}
+
 std::vector<std::string> ParseEtcdEndpoints(Text text) {
   std::vector<std::string> endpoints = absl::StrSplit(text, ',');
   for (std::string& endpoint : endpoints) {
@@ -93,10 +100,9 @@ void SetEtcdField(Config& config, Text text) {
 
 // Applied in this order.
 constexpr auto kKeys = std::to_array<Key>({
-    {"node", kRequired, "Node ID, unique in the cluster",
-     [](Config& config, Text text) {
-       config.node.node = ParseInteger(text, 0, kMaxNodeCount - 1);
-     }},
+    {"node", kRequired,
+     "Node ID, unique in the cluster; or a pod name that ends with it, such as slotkv-3",
+     [](Config& config, Text text) { config.node.node = ParseNodeId(text); }},
     {"data_directory", kRequired, "Directory of the node's data; created if absent",
      [](Config& config, Text text) { config.data_directory = text; }},
     {"etcd", kRequired, "etcd endpoints, each HOST:PORT or a URL",

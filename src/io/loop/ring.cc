@@ -23,6 +23,18 @@ std::string_view GetSetupRemedy(int error) {
   }
 }
 
+absl::Status MakeSetupStatus(int error) {
+  if (error == 0) return absl::OkStatus();
+  return absl::FailedPreconditionError(fmt::format("io_uring is unavailable ({}): {}",
+                                                   std::system_category().message(error),
+                                                   GetSetupRemedy(error)));
+}
+
+// liburing 2.3 declares io_uring_enable_rings(), but does not export it.
+int EnableRing(const io_uring& ring) {
+  return io_uring_register(ring.ring_fd, IORING_REGISTER_ENABLE_RINGS, nullptr, 0);
+}
+
 // After these errors, the entries are still queued and the next call submits them.
 void CheckEnterResult(int result) {
   SLOTKV_CHECK(result >= 0 || result == -EINTR || result == -ETIME || result == -EAGAIN ||
@@ -35,6 +47,14 @@ const io_uring_cqe& GetFirstCompletion(const io_uring& ring) {
 }
 
 }  // namespace
+
+absl::Status Ring::CheckAvailability() {
+  Ring ring;
+  absl::Status status = ring.Initialize(/*submission_entry_count=*/1, /*completion_entry_count=*/2);
+  if (status.ok()) status = MakeSetupStatus(-EnableRing(ring.ring_));
+  if (status.ok()) status = MakeSetupStatus(-io_uring_enter(ring.ring_.ring_fd, 0, 0, 0, nullptr));
+  return status;
+}
 
 Ring::~Ring() {
   if (is_initialized_) io_uring_queue_exit(&ring_);
@@ -50,15 +70,11 @@ absl::Status Ring::Initialize(unsigned submission_entry_count, unsigned completi
   parameters.cq_entries = completion_entry_count;
   const int error = -io_uring_queue_init_params(submission_entry_count, &ring_, &parameters);
   is_initialized_ = error == 0;
-  if (is_initialized_) return absl::OkStatus();
-  return absl::FailedPreconditionError(fmt::format("io_uring is unavailable ({}): {}",
-                                                   std::system_category().message(error),
-                                                   GetSetupRemedy(error)));
+  return MakeSetupStatus(error);
 }
 
 void Ring::Enable() {
-  // liburing 2.3 declares io_uring_enable_rings(), but does not export it.
-  const int result = io_uring_register(ring_.ring_fd, IORING_REGISTER_ENABLE_RINGS, nullptr, 0);
+  const int result = EnableRing(ring_);
   SLOTKV_CHECK(result == 0, "io_uring_register: {}", std::system_category().message(-result));
 }
 

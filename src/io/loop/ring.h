@@ -23,6 +23,9 @@ class Ring {
  public:
   using OperationId = uint32_t;
 
+  // Fails, naming the remedy, unless this process may make every system call that a ring needs.
+  static absl::Status CheckAvailability();
+
   Ring() = default;
   Ring(const Ring&) = delete;
   Ring& operator=(const Ring&) = delete;
