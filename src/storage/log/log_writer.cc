@@ -229,7 +229,8 @@ void LogWriter::FormatBatch() {
   if (ShouldDelayBatch()) return;
   if (!batch_.IsEmpty()) return SubmitBatch();
   written_items_.swap(batch_items_);
-  if (!written_items_.empty()) CompleteBatch(0);  // They were all cancelled.
+  // All items were cancelled, and all due marks were origins that FormatOrigins() has deferred.
+  if (!written_items_.empty() || durable_mark_count_ < formatted_mark_count_) CompleteBatch(0);
 }
 
 bool LogWriter::SwitchSegment() {
@@ -268,10 +269,10 @@ void LogWriter::CompleteBatch(uint32_t end_offset) {
     const uint32_t body_bytes = RoundUp(end_offset, context_.geometry.write_block_bytes);
     unpolled_bytes_ += body_bytes - std::exchange(entry.body_bytes, body_bytes);
     segments_.header.durable_end = MakeLogAddress(entry.ordinal, end_offset);
-    durable_mark_count_ = formatted_mark_count_;
     batch_.EndWrite();
     is_writing_ = false;
   }
+  durable_mark_count_ = formatted_mark_count_;
   durable_slots_.clear();
   for (std::span<Item> items = written_items_; !items.empty();) {
     const std::span<Item> group = items.first(std::min(items.size(), kPrefetchedFrameCount));

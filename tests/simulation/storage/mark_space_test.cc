@@ -2,6 +2,8 @@
 #include <fmt/core.h>
 #include <gtest/gtest.h>
 
+#include "base/bytes.h"
+#include "protocol/write_origin.h"
 #include "tests/simulation/storage/test_node.h"
 
 namespace slotkv::storage {
@@ -96,6 +98,23 @@ TEST_P(MarkSpaceTest, OneEntryCommitsPerPassOfTheCleaner) {
   AppendDeletes(300);
   ExhaustLog();
   while (CommitNextEntry(kDataSlot)) node_.world.RunFor(200ms);
+  CommitAllAndExpectProgress();
+}
+
+TEST_P(MarkSpaceTest, CleanerFlushesOnlyOriginsThatDoNotFit) {
+  AppendDeletes(20);
+  ExhaustLog();
+  const Counter& cleaned_segment_count = node_.GetPartition().GetStats().cleaned_segment_count;
+  const uint64_t initial_count = cleaned_segment_count.Get();
+  node_.CommitDurableEntries(kDataSlot);  // Only the first pass has a mark to flush.
+  for (int count = 0; count < 2000; ++count) {
+    node_.GetPartition().AppendOrigins(AsBytes(protocol::WriteOrigin{}));
+    // A waiting writer makes the partition poll its cleaner.
+    std::ignore = node_.GetPartition().ReserveSpace(kDataSlot, EncodePut("key", "value"),
+                                                    WriteOrigin::kPendingVoter);
+    node_.world.RunFor(1ms);
+  }
+  EXPECT_GE(cleaned_segment_count.Get() - initial_count, 10);
   CommitAllAndExpectProgress();
 }
 
