@@ -308,7 +308,11 @@ void Core::InstallRoutingTable(const protocol::RoutingTable& table, Instant now)
   reload_time_ = Instant::max();
   is_reloading_ = false;
   UpdateClusterView(table);
-  for (const auto& call : std::span(calls_).first(active_call_count_)) {
+  // Calls are resent in this order. An old one must not queue again behind newer ones.
+  const auto active_calls = std::span(calls_).first(active_call_count_);
+  std::ranges::stable_sort(active_calls, {}, &Call::start_time);
+  for (size_t pool_index = 0; const auto& call : active_calls) {
+    call->pool_index = pool_index++;
     call->retry_time = now;
     call->ClearAwaitedNodes();  // An address may now have another node.
     if (call->IsGet()) read_router_.RestartHedgeDelay(*call, now);

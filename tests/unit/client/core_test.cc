@@ -323,6 +323,22 @@ TEST_F(CoreTest, ReroutesWriteFromSilentLeaderWithSameId) {
   EXPECT_EQ(item.status, Status::kOk);
 }
 
+TEST_F(CoreTest, ReroutesTheOldestCallFirst) {
+  std::array items = {WriteItem{"{b}0"}, WriteItem{"{b}1"}, WriteItem{"{b}2"}, WriteItem{"{b}3"}};
+  for (WriteItem& item : items) {
+    SubmitWrites({&item, 1});
+    AdvanceTime(milliseconds(1));
+  }
+  AnswerRequest("n0", KeyStatus::kOk);  // The newest call takes the pool index of the oldest.
+  routes_ = EncodeRoutes(6, addresses_, {2, 1});
+  for (const WriteItem& item : std::span(items).subspan(1)) {
+    const RequestFrame retry = WaitForRequest("n2");
+    EXPECT_THAT(retry.items, ElementsAre(HasKey(item.key)));
+    Deliver("n2", EncodeResult(retry.header.tag, 0, KeyStatus::kOk));
+  }
+  EXPECT_EQ(completions_.count, items.size());
+}
+
 TEST_F(CoreTest, RefreshesRoutesAfterShortTimeouts) {
   routes_ = EncodeRoutes(6, addresses_, {2, 1});
   std::optional<RequestFrame> request;
