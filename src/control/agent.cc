@@ -333,6 +333,10 @@ class AgentImpl final : public Agent, private io::PeerHandler {
   }
 
   void HandleMessage(Member sender, const VersionRequest& request) {
+    // Without the controller and etcd, no other node collects the acknowledgements.
+    if (const std::optional<MapAck> ack = acks_->FindUnansweredAck()) {
+      SendMessage(context_.transport, sender.node, *ack);
+    }
     synchronizer_->HandleRequest(sender, request);
   }
 

@@ -36,8 +36,9 @@ void MapSynchronizer::SendRequests() {
   }
   timer_->Start(replication::kHeartbeatInterval);
   if (!published_map_) return;
+  // A node that has replied is asked again, because it may since have an acknowledgement to send.
   for (const NodeId node : protocol::ListNodes(GetQuorumNodes(*published_map_))) {
-    if (!replies_.contains(node)) SendMessage(transport_, node, VersionRequest{round_id_});
+    if (node != self_.node) SendMessage(transport_, node, VersionRequest{round_id_});
   }
   CheckReplies();
 }

@@ -24,7 +24,7 @@ class MapSynchronizer {
  private:
   using Callbacks = std::vector<Callback<void(absl::Status)>>;
 
-  // Begins a round, repeats its unanswered requests, or ends it by a timeout.
+  // Begins a round, repeats its requests, or ends it by a timeout.
   void SendRequests();
   void CheckReplies();
   void FinishRound(const absl::Status& status);

@@ -254,6 +254,33 @@ TEST(EtcdRollbackTest, SynchronizationNeedsAQuorumButNoEtcd) {
   EXPECT_TRUE(absl::IsUnavailable(cluster.SynchronizeMap(2)));
 }
 
+TEST(EtcdRollbackTest, SynchronizationConfirmsTheLastMapOfAFailedController) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    BackupCluster cluster(5, seed);
+    const NodeId controller = cluster.old_map.controller.node;
+    const NodeId survivor = (controller + 2) % 5;
+    for (NodeId node = 0; node < 5; ++node) {
+      if (node == controller) continue;
+      cluster.GetMachine(node).GetDisk().GetConditions().latency = {50ms, 150ms};
+    }
+    bool is_committed = false;
+    cluster.GetProcess(controller)
+        .agent->UpdateMap(
+            [](SlotMap& map) {
+              map.catalog.map_version = map.version;
+              return absl::OkStatus();
+            },
+            [&](const absl::Status& status) { is_committed = status.ok(); });
+    ASSERT_TRUE(cluster.world.RunUntil([&] { return is_committed; }, 1s));
+    cluster.world.RunFor(20ms);
+    cluster.etcd.GetConditions().is_available = false;
+    cluster.KillNode(controller);
+    cluster.KillNode((controller + 1) % 5);
+    cluster.world.RunFor(seed * 50ms);
+    EXPECT_EQ(cluster.SynchronizeMap(survivor), absl::OkStatus()) << "seed " << seed;
+  }
+}
+
 TEST(EtcdRollbackTest, KeysThatAreWrittenBackIntoARunningEtcdConfirmNothing) {
   BackupCluster cluster(5);
   cluster.KillAfterPartition({2, 3, 4}, HiddenSide::kHasQuorum);
