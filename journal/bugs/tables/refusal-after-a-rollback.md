@@ -9,7 +9,7 @@ A rollback ends `kTableReplaced`, so that refusal is a read of the catalog. The 
 | Call `ConfirmClock()` first | Wrong, although the seed passed with it. That call awaits any reply of a voter, to detect a pause for slot time. It checks neither the voter's map version nor its support, so a deposed leader refused the put one round trip later. The seed had only shifted. |
 | Treat the refusal like a failed condition: it needs a lease that the read mode trusts, or the commit of an empty entry | Chosen. The entry has no request ID, so a retry after the rollback succeeds. |
 
-`CatalogRefusalTest` fails with the first fix, and with the planted bug `refuse_by_stale_catalog`.
+With the first fix, seeds 7861 and 10164 of `--scenario versions --fault frozen_clock` still refused such a put at 2ba0c9c. `CatalogRefusalTest` catches the planted bug `refuse_by_stale_catalog`.
 
 ## The other answers that depend on the catalog
 

@@ -9,34 +9,12 @@ if(CMAKE_CXX_FLAGS MATCHES "-fsanitize")
 else()
   set(range_size 250)
 endif()
-# Open bugs of docs/known-issues.md, in ascending order. Each seed must fail with its message.
-set(failing_seeds 1142 1537)
-set(failure_messages "a slot did not regain three voters" "update 7 got: The outcome is unknown")
-
-function(slotkv_add_seed_range_test first_seed end_seed)
-  math(EXPR seed_count "${end_seed} - ${first_seed}")
-  add_test(NAME ClusterSimulation.PassesSeeds/${first_seed}
-           COMMAND slotkv-simulate --first-seed ${first_seed} --seed-count ${seed_count} --workers 1)
-endfunction()
 foreach(range_index RANGE 11)
   math(EXPR first_seed "1 + ${range_index} * ${range_size}")
-  math(EXPR end_seed "${first_seed} + ${range_size}")
-  foreach(seed IN LISTS failing_seeds)
-    if(seed GREATER first_seed AND seed LESS end_seed)
-      slotkv_add_seed_range_test(${first_seed} ${seed})
-      math(EXPR first_seed "${seed} + 1")
-    endif()
-  endforeach()
-  slotkv_add_seed_range_test(${first_seed} ${end_seed})
+  add_test(NAME ClusterSimulation.PassesSeeds/${first_seed}
+           COMMAND slotkv-simulate --first-seed ${first_seed} --seed-count ${range_size} --workers 1)
 endforeach()
 get_directory_property(range_tests TESTS)
-
-foreach(seed message IN ZIP_LISTS failing_seeds failure_messages)
-  add_test(NAME ClusterSimulation.FailsByKnownIssue/${seed}
-           COMMAND slotkv-simulate --first-seed ${seed} --seed-count 1)
-  set_tests_properties(ClusterSimulation.FailsByKnownIssue/${seed}
-                       PROPERTIES PASS_REGULAR_EXPRESSION "seed ${seed} failed: [^\n]*${message}")
-endforeach()
 
 add_test(NAME ClusterSimulation.IsDeterministic
          COMMAND slotkv-simulate --first-seed 1000 --seed-count 20 --check-determinism)

@@ -7,7 +7,3 @@ foreach(bug continue_refused_run direct_command_overtakes_forwarded
   slotkv_add_directed_bug_test(${bug} move_slots pipelines)
 endforeach()
 slotkv_add_directed_bug_test(queue_refused_write_last isolation pipelines)
-# Only one in thousands of these runs reaches the bug.
-add_test(NAME ClusterSimulation.CatchesPlantedBug/refuse_forwarded_write_in_doubt
-         COMMAND slotkv-simulate --first-seed 15001 --seed-count 10000 --fault isolation
-                 --scenario pipelines --planted-bug refuse_forwarded_write_in_doubt)

@@ -186,6 +186,20 @@ TEST_F(ForwardingTest, TellsASentWriteFromAnUnsentOneWhenTheLeaderDies) {
   ExpectReplies(client, {"-UNKNOWNOUTCOME", "-UNAVAILABLE", "-UNAVAILABLE", "$-1"});
 }
 
+TEST_F(ForwardingTest, DoesNotRefuseAWriteInDoubtWhoseRetriesAreRefused) {
+  const auto get_write_reply = [this](const std::string& value) {
+    leader_->write_status = protocol::KeyStatus::kUnknownOutcome;
+    TestClient& client = Connect();
+    client.Send(EncodeCommand({"SET", "a", value}));
+    world_.RunFor(50ms);
+    leader_->write_status = protocol::KeyStatus::kUnavailable;
+    return client.ReadReply();
+  };
+  EXPECT_THAT(get_write_reply("1"), StartsWith("-UNKNOWNOUTCOME"));
+  const instrumentation::ScopedPlantedBug bug("refuse_forwarded_write_in_doubt");
+  EXPECT_THAT(get_write_reply("2"), StartsWith("-UNAVAILABLE"));
+}
+
 TEST_F(ForwardingTest, CommandsThatArriveTogetherShareOneTimeout) {
   leader_->SetRoute("a", RouteKind::kHold);
   TestClient& client = Connect();
