@@ -132,6 +132,7 @@ def test_forwarded_commands_and_tunnels_are_authorized(connect_as, cluster):
     row = ROWS[0].tobytes()
     client = cluster.connect_to_node(username="ads", password=get_password("ads"))
     assert client.execute_command("SLOTKV GETROWS shared/users", *range(9)) == 9 * [row]
+    assert client.dbsize() == 2 * len(IDS)
     pipeline = client.pipeline(transaction=False)
     for readable_key, hidden_key in zip(readable_keys, hidden_keys):
         pipeline.get(readable_key).get(readable_keys[0]).get(hidden_key).delete(readable_key)
@@ -165,7 +166,7 @@ def test_tools_use_the_credential(connect_as, cluster, tmp_path):
     tables = json.loads(run_as("ads", "table", "list", "--json").stdout)["tables"]
     assert [table["name"] for table in tables] == ["shared/users"]
     run_as("ads", "cluster", "status")
-    run_as("ads", "top", "--once")
+    assert b"unreachable" not in run_as("ads", "top", "--once").stdout
     run_as("ads", "dump", tmp_path / "users", "--table", "shared/users")
     for name, *arguments in [("ads", "dump", tmp_path / "all"),
                              ("ads", "dump", tmp_path / "items", "--table", "search/items"),

@@ -132,7 +132,7 @@ NodeReport NodeProbe::QueryNode() {
   return report;
 }
 
-json NodeProbe::QueryHotSpots(const char* subcommand) {
+json NodeProbe::QueryHotSpots(const char* subcommand) try {
   json entries = json::array();
   const std::string text = connection_->Execute({"SLOTKV", subcommand});
   for (const absl::string_view line : absl::StrSplit(text, '\n', absl::SkipEmpty())) {
@@ -143,6 +143,9 @@ json NodeProbe::QueryHotSpots(const char* subcommand) {
     if (fields.size() > 3) entries.back()["key"] = fields.back();
   }
   return entries;
+} catch (const ReplyError& error) {
+  if (!std::string_view(error.what()).starts_with("NOPERM")) throw;
+  return json::array();
 }
 
 }  // namespace slotkv::tools

@@ -72,6 +72,7 @@ Decision Authorizer::AuthorizeCommand(const CommandSpec& spec, Arguments argumen
     return AuthorizeName(protocol::ParseTableReference(arguments[2]).name, kRead);
   }
   if (spec.handler == ExecuteScan) return AuthorizePrefix(GetScannedKeyPrefix(arguments));
+  if (spec.handler == ExecuteDatabaseSize) return kAllow;  // INFO has this count too.
   if (spec.keys.first == 0) return AllowIf(spec.access == Access::kRead && MayReadEverything());
   const Permission permission = spec.access == Access::kRead ? kRead : kWrite;
   Decision decision = kAllow;

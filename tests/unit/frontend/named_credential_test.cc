@@ -261,7 +261,7 @@ TEST_F(NamedCredentialTest, CredentialWithoutPatternsRunsNoCommandThatReadsOrWri
   SetPolicy(MakePolicy(NamedCredential("empty")));
   TestClient& client = ConnectWithResp();
   const auto expect_denial = [&](const CommandSpec& spec, std::vector<std::string> arguments) {
-    if (spec.access < CommandSpec::Access::kRead) return;
+    if (spec.access < CommandSpec::Access::kRead || spec.name == "dbsize") return;
     arguments.resize(std::abs(spec.arity), "1");
     EXPECT_THAT(client.Execute(arguments), StartsWith("-NOPERM")) << spec.name;
   };
