@@ -113,7 +113,7 @@ class Experiment:
         print(self.cluster.run_cli("cluster", "verify", "--json").stdout.decode())
 
     def verify_rows(self, cluster):
-        self._bench.run_command("verify", seed=cluster.seed)
+        self._bench.copy_for_cluster(cluster).run_command("verify")
 
     def log_event(self, text):
         print(f"{datetime.datetime.utcnow():%H:%M:%S.%f} {text}", flush=True)

@@ -21,6 +21,10 @@ class Bench:
             "timeout_seconds": TIMEOUT_SECONDS,
         } | settings
 
+    def copy_for_cluster(self, cluster):
+        """Returns a Bench with the same keys and state, for the current seed of `cluster`."""
+        return Bench(cluster, self._workload_path.stem, **(self._settings | {"seed": cluster.seed}))
+
     def start_command(self, command, *arguments, **settings):
         flags = format_flags(**(self._settings | settings))
         return self._programs.start_process(
