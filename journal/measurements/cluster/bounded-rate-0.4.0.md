@@ -17,11 +17,11 @@ The difference arises mostly in the confirmation, which lowers the rate in steps
 
 ## What ends a search
 
-`INFO` was sampled every 25 ms at 90% of the peak. At the start of each of three write backlogs, a core was 98 to 100% busy while others were at 67 to 80%. The time per key of
+`INFO` was sampled every 25 ms at 90% of the peak. At the start of each of three write backlogs, a core was 98 to 100% busy while the least loaded was at 67 to 74%. The time per key of
 one core varied between 0.6 and 0.95 us. Disk writes took at most 0.2 ms on average, and the cleaner's urgency stayed below its throttling level. That fits the
 [earlier finding](main-job-limits.md) that the slowest vCPU sets the rate. In two of the three, the node's other core had spare time, which the balancer's tick of 50 ms is too slow to use.
 
-New connections were the expected cause. Only 2 of the 12 failed trials of 2ba0c9c were late for the first two intervals of 100 ms, and one more in the first alone. Their confirmations and placement are unchanged.
+New connections were the expected cause. Only 2 of the 13 failed trials of 2ba0c9c were late for the first two intervals of 100 ms, and two more for the first alone. Their confirmations and placement are unchanged.
 
 ## Variants
 
