@@ -45,7 +45,7 @@ timeout after which it abandons and counts a dump. So a pass says that each fini
 | A publication is atomic, and a replaced version never changes | Held | Over 1,000 publications of two tables, and 100,000 reads of both |
 | A dump, an increment and a stream's cut are one point in time | Held | The restored tables equal a prefix of each writer's log, and all prefixes share one instant within the command. Dumps had 1 to 3 parts, and chains up to 5 increments. |
 | A named credential reaches nothing else | Held | 821 forbidden RESP and native calls of three credentials were refused, as were the bulk and cluster commands. The contents were unchanged. |
-| Earlier data and dumps open whole | Held at f637f6f | Four nodes of b54b902, b89ee76 and dfcd1bf each were killed under writes after cleaning, and upgraded. The dumps of the last two were restored; b54b902 has no `dump`. |
+| Earlier data and dumps open whole | Held | Four nodes of b54b902, b89ee76 and dfcd1bf each were killed under writes after cleaning, and upgraded. The dumps of the last two were restored; b54b902 has no `dump`. |
 | Programs for dfcd1bf work | Held at 8313c24, for Python | 85 of its 103 Python tests pass, its examples among them. 14 others read the keys `slotkv:tables:*` and one expects an error for a request without IDs, which the changelog both names. Three use private fields or source files. |
 
 `test_step_log.py` shows that the check of cuts rejects lost, duplicated, reordered and resurrected writes, and a cut that is no instant.
@@ -64,7 +64,9 @@ Backups ran only in the first 24 minutes, since their worker stopped at the slow
 | Lookup p99 of a second, ms | 407 | 76 | 32 | 39 | 37 | 42 | 68,133 |
 | Update p99 of a second, ms | 246 | 97 | 56 | 72 | 65 | 76 | 2,383 |
 
-A second soak, at 20b929d3 and planned for 20 minutes, abandoned its first two full dumps after 300 s each, on the overloaded machine.
+A second soak, at 20b929d3 on the overloaded machine, **failed** after 22 minutes: the cluster had not settled 120 s after the fault `empty_disk`.
+Its slots were: 34 awaiting leader transfer, 6,923 degraded, 8,488 healthy, 7,862 migrating, 973 reconfiguring. The cause was not established, and its histories were not checked. Memory, descriptors and disk use stayed level, and
+all four full dumps were abandoned after 300 s.
 
 ## 200 nodes
 
