@@ -2,19 +2,21 @@
 
 import concurrent.futures
 import contextlib
-import itertools
 import random
 import socket
+import struct
 import time
 
 import pytest
 
-from harness.programs import MIB
+from harness.programs import MIB, wait_until
 from harness.wire import encode_command
 
 COMMANDS = [("SET", "a"), ("SET", "a", "EX", 100), ("SET", "b", "NX"), ("GETSET", "c"),
             ("EXPIRE", 100), ("DEL",)]
-DELAYED_ACKNOWLEDGEMENT_SECONDS = 0.04
+EXCHANGES = [((b"SET", b"key", b"value"), b"+OK\r\n"), ((b"DEL", b"key"), b":1\r\n")]
+# The fields tcpi_segs_out, tcpi_data_segs_in and tcpi_data_segs_out of struct tcp_info.
+TCP_SEGMENT_COUNTS = struct.Struct("136xI12xII")
 
 
 @pytest.fixture
@@ -74,20 +76,34 @@ def test_equal_pipelines_of_many_connections_do_not_run_one_by_one(small_cluster
                     assert reader.readline() in (b":0\r\n", b":1\r\n")
 
 
+def count_segments(client):
+    """Returns the socket's received data segments and its sent segments without data."""
+    info = client.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_SEGMENT_COUNTS.size)
+    sent_count, received_data_count, sent_data_count = TCP_SEGMENT_COUNTS.unpack(info)
+    return received_data_count, sent_count - sent_data_count
+
+
+def is_reply_acknowledged_at_once(client, command, expected_reply):
+    initial_data_count, initial_acknowledgement_count = count_segments(client)
+    client.sendall(encode_command(*command))
+    with client.makefile("rb") as reader:
+        assert reader.readline() == expected_reply
+    data_count, acknowledgement_count = count_segments(client)
+    return (data_count >= initial_data_count + 2
+            and acknowledgement_count > initial_acknowledgement_count)
+
+
 def test_connections_of_a_pool_do_not_await_delayed_acknowledgements(small_cluster):
-    pool = itertools.cycle([small_cluster.connect_to_node() for _ in range(3)])
-    durations = []
-    for _ in range(200):
-        start_time = time.monotonic()
-        assert next(pool).set("key", "value") and next(pool).delete("key") == 1
-        durations.append(time.monotonic() - start_time)
-    assert sum(duration > DELAYED_ACKNOWLEDGEMENT_SECONDS for duration in durations) < 40
+    """A reply in two segments is acknowledged when it is read, and a single one after 40 ms."""
+    with contextlib.ExitStack() as stack:
+        pool = [stack.enter_context(small_cluster.open_socket(0)) for _ in range(3)]
+        wait_until(lambda: all([is_reply_acknowledged_at_once(client, *exchange)
+                                for client in 20 * pool for exchange in EXCHANGES]))
 
 
 @pytest.mark.parametrize("ending", ["close", "half_close", "quit"])
 def test_equal_writes_of_short_connections_succeed(small_cluster, ending):
-    exchanges = [((b"SET", b"key", b"value"), b"+OK\r\n"), ((b"DEL", b"key"), b":1\r\n")]
-    for index, (command, expected_reply) in enumerate(50 * exchanges):
+    for index, (command, expected_reply) in enumerate(50 * EXCHANGES):
         with small_cluster.open_socket(index % 3) as client, client.makefile("rb") as reader:
             client.sendall(encode_command(*command))
             if ending == "half_close":
