@@ -91,6 +91,8 @@ def test_dump_without_a_cut_is_cancelled(client, table, tmp_path):
 def test_signal_interrupts_a_dump(table, tmp_path, start_script):
     table.put_rows(IDS, np.ones((len(IDS), 4), "float32"))
     process = start_script(f"""
+        import signal
+        signal.signal(signal.SIGINT, signal.default_int_handler)  # A background job ignores it.
         try:
             client = slotkv.Client(seed, password="", timeout=120)
             slotkv.dump(client, {str(tmp_path / "dump")!r}, max_rate=1)
