@@ -60,6 +60,7 @@ bool PartCapture::Advance() {
   if (GetTime() >= sweep_time_) {
     // CoverCut() can leave reads unfinished. Two reads of one slot would reorder its changes.
     stream_reads_.clear();
+    search_progress_ = {};
     next_swept_slot_ = 0;
     sweep_start_time_ = GetTime();
     sweep_time_ = Instant::max();
@@ -150,11 +151,26 @@ void PartCapture::FindChangedSlots() {
   }
 }
 
+void PartCapture::FetchChanges() {
+  const Instant start_time = GetTime();
+  ReadChanges(client_, MakeChangeOptions(output_.GetTableIds()), stream_reads_);
+  uint64_t entry_count = 0;
+  for (const ChangeItem& item : stream_reads_) {
+    entry_count += item.cursor.sequence - captures_[item.cursor.slot]->position->sequence;
+  }
+  if (!search_progress_.RecordRead(GetTime() - start_time, entry_count, stream_reads_.size()))
+    return;
+  for (ChangeItem& item : stream_reads_) {
+    if (item.status == Status::kOk && item.log_search.node != kNoNode && !item.is_at_end)
+      item.status = Status::kCursorExpired;
+  }
+}
+
 uint64_t PartCapture::ReadStreams() {
   std::bitset<kSlotCount> read_slots;
   for (const ChangeItem& item : stream_reads_) read_slots.set(item.cursor.slot);
   SLOTKV_CHECK(read_slots.count() == stream_reads_.size(), "stream_reads_ repeats a slot");
-  ReadChanges(client_, MakeChangeOptions(output_.GetTableIds()), stream_reads_);
+  FetchChanges();
   // A late slot gets the whole timeout once the others have finished.
   const bool has_progressed =
       std::ranges::count(stream_reads_, Status::kOk, &ChangeItem::status) > 0;

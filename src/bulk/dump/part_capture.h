@@ -2,6 +2,7 @@
 
 #include "base/rate_limiter.h"
 #include "bulk/dump/base_scanner.h"
+#include "bulk/dump/search_progress.h"
 
 namespace slotkv::bulk {
 
@@ -31,6 +32,8 @@ class PartCapture {
   Instant GetTime() const;
   void QueueScans();
   void FindChangedSlots();  // Adds to `stream_reads_` for the next slots of the sweep.
+  // Calls ReadChanges() for `stream_reads_`. An abandoned search gets kCursorExpired.
+  void FetchChanges();
   uint64_t ReadStreams();  // Advances `stream_reads_`, and returns the count of the stored records.
 
   Client& client_;
@@ -38,6 +41,7 @@ class PartCapture {
   const DumpOptions& options_;
   BaseScanner scanner_;
   RateLimiter limiter_;
+  SearchProgress search_progress_;                  // Of the present sweep.
   std::vector<SlotCapture*> captures_{kSlotCount};  // By slot. Null for those of other parts.
   size_t next_swept_slot_ = kSlotCount;
   std::vector<ChangeItem> stream_reads_;  // Each has the `position` of its slot as its cursor.
