@@ -16,6 +16,7 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [The client's cost of sending one batch to many nodes](decisions/client/client-fanout.md)
 - [The client: threading, retries and CPU cost](decisions/client/client.md)
 - [The cost of a batch to a caller with cold caches](decisions/client/cold-path.md)
+- [The online store for Feast](decisions/client/feast.md)
 - [One ranking of nodes for hedging, steering and failures](decisions/client/hedging.md)
 - [The extra time of many tables, and of asyncio](decisions/client/python-call-overhead.md)
 - [The Python client](decisions/client/python-client.md)
@@ -94,6 +95,7 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [Hedging on a loaded cluster](decisions/replication/leases-under-load.md)
 - [Moving slots without disturbing reads](decisions/replication/migration.md)
 - [The peer transport](decisions/replication/peer-transport.md)
+- [The safety rules of 0.4.0, and the test of each](decisions/replication/protocol-rules.md)
 - [Entry types, and absorbing the puts of a hot key](decisions/replication/put-absorption.md)
 - [One owner for the decision to answer a read](decisions/replication/read-authority.md)
 - [Lookups during a reconfiguration](decisions/replication/reconfiguration-latency.md)
@@ -113,6 +115,7 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 ### decisions/security
 
 - [Roles, rotation and unauthenticated connections](decisions/security/access-control.md)
+- [Named credentials](decisions/security/named-credentials.md)
 - [The cluster ID in the password](decisions/security/pinned-passwords.md)
 - [TLS](decisions/security/tls.md)
 
@@ -137,6 +140,7 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [Lending idle memory to the cache](decisions/storage/memory-lending.md)
 - [Less regular workloads on flash](decisions/storage/mixed-workloads.md)
 - [An explicit reservation, and credit for a follower's space](decisions/storage/reservation.md)
+- [The parameters of the index, the cache and the cleaner in 0.4.0](decisions/storage/storage-components.md)
 - [Upgrades are a full stop and start](decisions/storage/upgrade-while-stopped.md)
 - [Aligning writes to physical sectors](decisions/storage/write-alignment.md)
 
@@ -161,11 +165,14 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 
 - [The duration of CI](decisions/tooling/ci-duration.md)
 - [The whole-cluster simulator, and what it found](decisions/tooling/cluster-simulation.md)
+- [Containers](decisions/tooling/containers.md)
 - [The real-process fault harness](decisions/tooling/fault-harness.md)
 - [The linearizability checker](decisions/tooling/linearizability-checker.md)
 - [The load generator: verifying every answer without becoming the bottleneck](decisions/tooling/load-generator.md)
 - [Local clusters, configuration, lint and integration tests](decisions/tooling/operations-tooling.md)
 - [Default cores, partitions and memory](decisions/tooling/resource-defaults.md)
+- [What the simulator of 0.4.0 injects and checks](decisions/tooling/simulated-faults-and-checks.md)
+- [Work that 0.4.0 leaves out](decisions/tooling/unmerged-work-of-0.4.0.md)
 
 ## Measurements
 
@@ -176,11 +183,14 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 ### measurements/cluster
 
 - [Baseline](measurements/cluster/baseline.md)
+- [The bounded rate of 0.4.0, and variants that did not raise it](measurements/cluster/bounded-rate-0.4.0.md)
 - [Checks of the final code](measurements/cluster/checks-of-the-final-code.md)
 - [Cost and independent checks of the new safety designs](measurements/cluster/checks-of-the-new-safety-designs.md)
 - [Comparing a large node with one-core nodes](measurements/cluster/core-scaling.md)
 - [What the last fixes of 0.3.0 cost the main job](measurements/cluster/cost-of-the-last-fixes.md)
 - [The main job on 24 and 200 nodes, with hedging](measurements/cluster/fanout-with-hedging.md)
+- [Figures of the clients, the bulk commands, failovers and TLS that earlier manuals gave](measurements/cluster/figures-of-earlier-manuals.md)
+- [Figures that the earlier pages on performance, scaling and capacity gave](measurements/cluster/figures-of-the-earlier-performance-pages.md)
 - [The latency of a batch on 24 and 200 nodes](measurements/cluster/fleet-latency.md)
 - [The load of one machine of the fleet](measurements/cluster/fleet-machine.md)
 - [What a lookup costs, and what ends the main job's search](measurements/cluster/lookup-budget.md)
@@ -188,6 +198,7 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [The main job with hedging and the commit window](measurements/cluster/main-job-with-hedging-and-the-commit-window.md)
 - [Measurements for release 0.3.0](measurements/cluster/measurements-0.3.0.md)
 - [A recorded check of release 0.3.0 on separate machines](measurements/cluster/recorded-check-0.3.0.md)
+- [A recorded check of release 0.4.0](measurements/cluster/recorded-check-0.4.0.md)
 - [A recorded check through the Python client and the bulk commands](measurements/cluster/recorded-client-check.md)
 - [Release 0.3.0 on 3 to 200 machines](measurements/cluster/separate-machines-0.3.0.md)
 - [Does the rate per node hold on 48 machines?](measurements/cluster/separate-machines-0.4.0.md)
@@ -217,6 +228,7 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [A follower that refused the password failed a get](bugs/client/follower-refusal-fails-get.md)
 - [A forked worker blocked forever in its first TLS call](bugs/client/fork-inherits-openssl-lock.md)
 - [Workers that were forked from C returned each other's rows](bugs/client/fork-without-python-hooks.md)
+- [An increment with expired cursors barely advanced](bugs/client/increment-with-expired-cursors.md)
 - [An interrupt left asynchronous calls pending for ever](bugs/client/interrupt-loses-futures.md)
 - [A Python call that had to connect ignored its timeout](bugs/client/lazy-connect-ignores-timeout.md)
 - [Lists of rows were cast and rounded](bugs/client/list-rows-cast.md)
@@ -228,6 +240,7 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [Python read a reused buffer too late, and lost masks](bugs/client/python-reads-arguments-late.md)
 - [Python raised IndexError and OverflowError](bugs/client/python-wrong-exceptions.md)
 - [A repeated write reported "no effect" although it was applied](bugs/client/repeated-write-reports-no-effect.md)
+- [The oldest call queued last after each change of leader](bugs/client/rerouted-call-queues-last.md)
 - [Retries filled a slow link, and a failover made no progress](bugs/client/retries-fill-slow-link.md)
 - [A scan of large values never advanced](bugs/client/scan-discards-late-pages.md)
 - [A seed name was tried only at its first address](bugs/client/seed-name-one-address.md)
@@ -274,6 +287,7 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [Voters that were cut off or paused kept writing after `force-recover`](bugs/control/force-recover-beside-running-voters.md)
 - [`force-recover` emptied slots silently, and ignored intact replicas](bugs/control/force-recover-empties-slots.md)
 - [Two voters could not commit over a link that dropped large packets](bugs/control/large-packet-loss-stops-two-voters.md)
+- [Tables did not open after etcd and the controller had failed together](bugs/control/last-map-of-a-failed-controller.md)
 - [A second failure stopped slots for the whole repair delay](bugs/control/last-voter-awaits-repair-delay.md)
 - [Slots with one live voter raised no critical alert](bugs/control/last-voter-counts-as-reconfiguring.md)
 - [A learner's failed link got a healthy voter marked down](bugs/control/learner-link-evicts-voter.md)
@@ -387,6 +401,7 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [Puts were refused while the fill ratio was far below 1](bugs/storage/disk-full-below-the-reported-limit.md)
 - [Two keys with one index hash stopped scans, copies and leader transfers](bugs/storage/equal-hashes-stop-cursors.md)
 - [Puts got OOM at 58% of the index after keys had lost their expiry times](bugs/storage/expiry-slabs-stay-unused.md)
+- [A nearly empty partition stayed full for good](bugs/storage/flush-of-deferred-origins-never-ends.md)
 - [The repair of corrupt footers took over a minute on a partition that was 78% full](bugs/storage/footer-repair-drops-one-slot-at-a-time.md)
 - [One large write on a nearly full disk blocked the deletes that would have made room](bugs/storage/large-entries-on-a-full-disk.md)
 - [A maximal MSET timed out while the cache handed memory to the index](bugs/storage/large-mset-waits-for-the-cache.md)
@@ -447,6 +462,7 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [A stopped local cluster could not recover from the loss of etcd's data](bugs/tooling/local-start-after-etcd-loss.md)
 - [`local start` failed after `remove-node`](bugs/tooling/local-start-after-remove-node.md)
 - [`put` stored a truncated value after a read error](bugs/tooling/put-stores-truncated-input.md)
+- [Planted bugs that few seeds catch](bugs/tooling/rarely-caught-planted-bugs.md)
 - [The runbook's restart of a full cluster waited for its last node](bugs/tooling/restart-awaits-a-suspended-node.md)
 - [A failed start made its settings permanent](bugs/tooling/settings-that-a-failed-start-made-permanent.md)
 - [The slow log's test raced with the first lease](bugs/tooling/slow-log-test-raced-with-first-lease.md)
