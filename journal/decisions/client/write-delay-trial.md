@@ -31,3 +31,20 @@ One synchronous writer made 3,174, 2,935 and 2,874 puts/s. An update's cost is a
 
 **At 1/16 the trial made these runs worse, and the targets of 65 us, 3 KB and, at 1/4, 30 us are missed.** I had expected a gain at both loads. A generator thread there makes about 470 calls/s, so its measurement without delays
 takes 0.55 s of a short run, and of every 30 s later. That would explain the loss, but no longer run has confirmed it, and no profile accounts for the rest. If a long run is also worse, trials should start only at higher rates.
+
+## A shorter first measurement, not merged
+
+These runs had default settings, 750,000 keys and an idle 32-vCPU VM. Cells give three alternating runs of 2.4 s. The busy time is noisy, since a lookup took 27 to 31 us.
+
+| Share of the load per core | Delayed calls | Syncs per update | Disk KB per update | Busy us per update |
+|---|---|---|---|---|
+| 1/16 | Without the trial | 0.63, 0.64, 0.64 | 4.5, 4.8, 5.0 | 151, 136, 130 |
+| 1/16 | With it | 0.76, 0.64, 0.56 | 5.1, 5.9, 5.4 | 137, 115, 166 |
+| 1/16 | All | 0.27, 0.27, 0.27 | 3.1, 3.5, 3.5 | 68, 123, 82 |
+| 1/8 | With the trial | 0.13, 0.14, 0.14 | 3.1, 3.1, 3.0 | 90, 76, 102 |
+| 1/8 | All | 0.14, 0.13, 0.14 | 2.9, 2.8, 2.7 | 89, 38, 48 |
+
+At 1/4 the lookups' p99 was over 100 ms, so those runs give no cost.
+
+In the unit test's model, an open loop of 470 calls/s has only 78% of the calls of its first 3 s delayed. A first measurement of 32 calls, which doubles up to 256, raises that to 94%, and closed loops
+still pass their tests. It was not measured on real nodes. A default of eight partitions, which gives the load of the last two rows, was built too and is not merged.

@@ -42,3 +42,8 @@ changes to hedging lie between those two commits too, so that is not the ring's 
 
 A repetition should first drop the machines with the most steal time, count segments by kind of connection, and include a run without suspensions. This one took 56 core-hours, a fifth of them
 lost to a script that started one etcd member, which `cluster init` accepts only on loopback.
+
+## A second attempt gave no result
+
+It was to repeat the rates without the slowest hosts, and to ask whether a batch stays within 1 ms of bare TCP while one machine is slow or dies. Its 70 machines ran only a probe with bare TCP, in which
+8 of 54 servers lost 17 to 47% of their processor time to their hosts. They then stayed idle until they expired, which wasted about 90 core-hours. Both questions are open.
