@@ -4,31 +4,62 @@
 which continue from file to file. Each format's library is imported only when a file is read.
 """
 
+import json
+import math
 import os
 from collections.abc import Callable, Iterable, Iterator
-from typing import Any
+from typing import Any, BinaryIO
 
 import numpy as np
 from numpy.typing import NDArray
 
+from slotkv._dtypes import BFLOAT16
 from slotkv._session import Path
+from slotkv.errors import ImportFailedError
 
 Paths = Path | Iterable[Path]
 
 _BATCH_BYTES = 4 * 2**20
 _PARQUET_BATCH_SIZE = 4096
+_SAFETENSORS_DTYPES: dict[str, np.dtype[Any]] = {"BF16": BFLOAT16} | {
+    f"{kind.upper()}{bit_count}": np.dtype(f"<{kind}{bit_count // 8}")
+    for kind in "fiu" for bit_count in (8, 16, 32, 64) if (kind, bit_count) != ("f", 8)
+}
+
+
+def _read_attributes(path: str) -> tuple[int, ...]:
+    """Unlike the modification time, a program cannot set the change time back."""
+    status = os.stat(path)
+    return status.st_dev, status.st_ino, status.st_size, status.st_ctime_ns
+
+
+def _check_unchanged(path: str, expected_attributes: tuple[int, ...]) -> None:
+    if not os.path.exists(path) or _read_attributes(path) != expected_attributes:
+        raise ImportFailedError(f"{path} has changed while it was imported; import a file that no "
+                                "other program writes")
 
 
 class FileBatches:
-    """Unlike a generator, it can be read more than once."""
+    """Unlike a generator, it can be read more than once. Each pass reads one state of all files."""
 
     def __init__(self, paths: Paths, read_file: Callable[[str], Iterator[Any]]) -> None:
-        self._paths = [paths] if isinstance(paths, (str, os.PathLike)) else list(paths)
+        paths = [paths] if isinstance(paths, (str, os.PathLike)) else paths
+        self._paths = [os.path.expanduser(path) for path in paths]
         self._read_file = read_file
 
     def __iter__(self) -> Iterator[Any]:
+        attributes = {path: _read_attributes(path) for path in self._paths}
         for path in self._paths:
-            yield from self._read_file(os.fspath(path))
+            try:
+                for ids, rows in self._read_file(path):
+                    _check_unchanged(path, attributes[path])
+                    yield (ids[:, 0] if ids is not None and ids.shape[1:] == (1,) else ids,
+                           rows[:, None] if rows.ndim == 1 else rows)
+            except Exception:
+                _check_unchanged(path, attributes[path])  # A change explains any other error.
+                raise
+        for path in self._paths:
+            _check_unchanged(path, attributes[path])
 
 
 def _select_names(path: str, available: Iterable[str], rows: str, ids: str | None) -> list[str]:
@@ -41,12 +72,22 @@ def _select_names(path: str, available: Iterable[str], rows: str, ids: str | Non
 
 def _convert_column(column: Any, description: str) -> NDArray[Any]:
     """Converts an Arrow array of numbers, or of equally long lists of numbers."""
+    import pyarrow
+
+    if isinstance(column, pyarrow.ExtensionArray):
+        permutation = getattr(column.type, "permutation", None) or []
+        if permutation != sorted(permutation):
+            raise ValueError(f"{description} has tensors with the permutation {permutation}")
+        return _convert_column(column.storage, description)
     if column.null_count:
         raise ValueError(f"{description} has null values")
     if column.type.num_fields != 1 or not hasattr(column.type, "value_type"):
         return np.asarray(column.to_numpy(zero_copy_only=False))
-    if hasattr(column, "offsets") and np.ptp(np.diff(column.offsets)):
-        raise ValueError(f"{description} has lists of different lengths")
+    if hasattr(column, "offsets"):
+        # A list view has one offset and one size per list.
+        lengths = column.sizes if hasattr(column, "sizes") else np.diff(column.offsets)
+        if np.ptp(np.asarray(lengths)):
+            raise ValueError(f"{description} has lists of different lengths")
     return _convert_column(column.flatten(), description).reshape(len(column), -1)
 
 
@@ -56,39 +97,59 @@ def read_parquet(paths: Paths, rows: str, ids: str | None = None) -> Iterable[An
     def read_file(path: str) -> Iterator[Any]:
         import pyarrow.parquet
 
-        with pyarrow.parquet.ParquetFile(path, buffer_size=_BATCH_BYTES, pre_buffer=False) as file:
+        with pyarrow.parquet.ParquetFile(
+            path, buffer_size=_BATCH_BYTES, pre_buffer=False, page_checksum_verification=True
+        ) as file:
             names = _select_names(path, file.schema_arrow.names, rows, ids)
             for batch in file.iter_batches(_PARQUET_BATCH_SIZE, columns=names):
                 arrays = [_convert_column(batch[name], f"{name!r} of {path}") for name in names]
-                yield None if ids is None else arrays[1], arrays[0].reshape(len(batch), -1)
+                yield None if ids is None else arrays[1], arrays[0]
 
     return FileBatches(paths, read_file)
 
 
+def _read_tensor_rows(
+    file: BinaryIO, data_offset: int, tensor: dict[str, Any], start: int, end: int
+) -> NDArray[Any]:
+    """Reads rows `start` to `end` of the entry `tensor` of a safetensors header."""
+    dtype, row_shape = _SAFETENSORS_DTYPES[tensor["dtype"]], tensor["shape"][1:]
+    row_bytes = dtype.itemsize * math.prod(row_shape)
+    file.seek(data_offset + tensor["data_offsets"][0] + start * row_bytes)
+    contents = bytearray(file.read((end - start) * row_bytes))
+    return np.frombuffer(contents, dtype).reshape(end - start, *row_shape)
+
+
 def read_safetensors(paths: Paths, rows: str, ids: str | None = None) -> Iterable[Any]:
-    """Needs safetensors, and for bfloat16 also PyTorch."""
+    """Needs safetensors."""
 
     def read_file(path: str) -> Iterator[Any]:
         from safetensors import safe_open
 
-        with safe_open(path, "numpy") as file:
-            _select_names(path, file.keys(), rows, ids)
-            is_bfloat16 = file.get_slice(rows).get_dtype() == "BF16"
-        with safe_open(path, "pt" if is_bfloat16 else "numpy") as file:
-            shape = file.get_slice(rows).get_shape()
-            id_shape = shape[:1] if ids is None else file.get_slice(ids).get_shape()
-            if len(shape) != 2 or id_shape not in (shape[:1], [*shape[:1], 16]):
+        # The library only validates the header. It maps the file, so reading through it would end
+        # the process with SIGBUS if another program truncates the file.
+        with safe_open(path, "numpy") as tensors:
+            names = _select_names(path, tensors.keys(), rows, ids)
+        with open(path, "rb") as file:
+            header = json.loads(file.read(int.from_bytes(file.read(8), "little")))
+            data_offset = file.tell()
+            for name in names:
+                if header[name]["dtype"] not in _SAFETENSORS_DTYPES:
+                    raise ValueError(f"{name!r} of {path} has dtype {header[name]['dtype']}; "
+                                     f"expected one of {sorted(_SAFETENSORS_DTYPES)}")
+            shape = header[rows]["shape"]
+            id_shape = shape[:1] if ids is None else header[ids]["shape"]
+            if (len(shape) not in (1, 2) or id_shape[:1] != shape[:1]
+                    or id_shape[1:] not in ([], [1], [16])):
                 raise ValueError(
                     f"{path} has rows of shape {shape} and IDs of shape {id_shape}; "
                     "expected [row_count, dimension] and [row_count]"
                 )
-            if shape[0] == 0:
-                yield file.get_tensor(rows)
-            batch_size = _BATCH_BYTES // (4 * shape[1] + 8) + 1
-            for start in range(0, shape[0], batch_size):
-                batch = slice(start, min(start + batch_size, shape[0]))
-                batch_ids = None if ids is None else file.get_slice(ids)[batch]
-                yield batch_ids, file.get_slice(rows)[batch]
+            batch_size = _BATCH_BYTES // (4 * math.prod(shape[1:]) + 8) + 1
+            for start in range(0, max(shape[0], 1), batch_size):  # An empty file has a schema.
+                end = min(start + batch_size, shape[0])
+                arrays = [_read_tensor_rows(file, data_offset, header[name], start, end)
+                          for name in names]
+                yield None if ids is None else arrays[1], arrays[0]
 
     return FileBatches(paths, read_file)
 

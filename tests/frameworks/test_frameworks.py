@@ -19,14 +19,6 @@ ROWS = make_rows(50, 8) / 100
 IDS = np.arange(len(ROWS))
 
 
-@pytest.fixture
-def client(shared_cluster):
-    torch.set_num_threads(1)
-    torch.manual_seed(0)
-    with slotkv.Client(shared_cluster.seed, password="", timeout=120) as client:
-        yield client
-
-
 def create_version(client, dtype="float32", **options):
     return client.create_version("table", dtype, ROWS.shape[1], **options)
 
