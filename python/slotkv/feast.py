@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterable, Sequence
 from datetime import datetime, timedelta, timezone
 from typing import Any
 
+import pandas
 from feast import Entity, FeatureView, RepoConfig
 from feast.infra.key_encoding_utils import serialize_entity_key
 from feast.infra.online_stores.online_store import OnlineStore
@@ -14,6 +15,7 @@ from feast.protos.feast.types.Value_pb2 import RepeatedValue, Value
 from feast.repo_config import FeastConfigBaseModel
 from feast.utils import make_tzaware
 
+from slotkv._session import TlsOptions
 from slotkv.client import Client
 
 Features = dict[str, Value]
@@ -42,9 +44,12 @@ def _encode_keys(
 
 
 def _encode_record(row: Row) -> bytes:
-    _, features, event_time, creation_time = row
+    entity_key, features, event_time, creation_time = row
+    if pandas.isna(event_time):
+        entity = " ".join(str(entity_key).split())
+        raise ValueError(f"the event time is null for the entity {entity}")
     times = [(make_tzaware(time) - _EPOCH) // _MICROSECOND
-             for time in (event_time, creation_time or event_time)]
+             for time in (event_time, event_time if pandas.isna(creation_time) else creation_time)]
     names = "\0".join(features).encode()
     values: bytes = RepeatedValue(val=features.values()).SerializeToString()
     return _HEADER.pack(*times, len(names)) + names + values
@@ -88,7 +93,7 @@ class SlotkvOnlineStoreConfig(FeastConfigBaseModel):
     type: str = "slotkv.feast.SlotkvOnlineStore"
     seeds: str
     client_options: dict[str, Any] = {}
-    """Keyword arguments of Client."""
+    """Keyword arguments of Client. `tls` is a mapping of the fields of TlsOptions, or a bool."""
 
 
 class SlotkvOnlineStore(OnlineStore):
@@ -98,7 +103,12 @@ class SlotkvOnlineStore(OnlineStore):
 
     def _get_client(self, config: RepoConfig) -> Client:
         if self._client is None:
-            self._client = Client(config.online_store.seeds, **config.online_store.client_options)
+            options = dict(config.online_store.client_options)
+            if isinstance(tls := options.get("tls"), dict):
+                options["tls"] = TlsOptions(**tls)
+            elif isinstance(tls, bool):
+                options["tls"] = TlsOptions() if tls else None
+            self._client = Client(config.online_store.seeds, **options)
         return self._client
 
     def online_write_batch(

@@ -9,6 +9,8 @@ import pytest
 from feast.types import Array, Float32, Int64, String
 
 import slotkv
+from harness.cluster import DEFAULT_SETTINGS
+from harness.programs import format_flags
 
 START_TIME = datetime(2026, 1, 1, tzinfo=timezone.utc)
 FIELDS = {"clicks": Int64, "city": String, "embedding": Array(Float32)}
@@ -22,9 +24,9 @@ def make_frame(users, clicks, microseconds=0):
         for user in users])
 
 
-def make_view(directory, name, field_names=FIELDS):
+def make_view(directory, name, field_names=FIELDS, **source_options):
     source = feast.FileSource(name="events", path=str(directory / "events.parquet"),
-                              timestamp_field="time")
+                              timestamp_field="time", **source_options)
     schema = [feast.Field(name=field_name, dtype=FIELDS[field_name]) for field_name in field_names]
     return feast.FeatureView(name=name, entities=[USER], schema=schema, source=source)
 
@@ -34,17 +36,21 @@ def read_feature(store, feature, users):
     return response.to_dict()[feature.split(":")[1]]
 
 
-@pytest.fixture
-def store(shared_cluster, tmp_path):
-    make_frame(range(2500), clicks=0).to_parquet(tmp_path / "events.parquet")
+def create_store(directory, seed, **client_options):
+    make_frame(range(2500), clicks=0).to_parquet(directory / "events.parquet")
     store = feast.FeatureStore(config=feast.RepoConfig(
         project=f"project_{uuid.uuid4().hex}", provider="local",
-        registry=str(tmp_path / "registry.db"),
+        registry=str(directory / "registry.db"),
         entity_key_serialization_version=3,
-        online_store={"type": "slotkv.feast.SlotkvOnlineStore", "seeds": shared_cluster.seed,
-                      "client_options": {"password": "", "timeout": 120}}))
-    store.apply([USER, make_view(tmp_path, "view"), make_view(tmp_path, "view2", ["clicks"])])
+        online_store={"type": "slotkv.feast.SlotkvOnlineStore", "seeds": seed,
+                      "client_options": {"password": "", "timeout": 120} | client_options}))
+    store.apply([USER, make_view(directory, "view"), make_view(directory, "view2", ["clicks"])])
     return store
+
+
+@pytest.fixture
+def store(shared_cluster, tmp_path):
+    return create_store(tmp_path, shared_cluster.seed)
 
 
 def test_materialized_features_are_read(store):
@@ -96,3 +102,20 @@ def test_deleting_a_view_deletes_only_its_keys(store, shared_cluster, tmp_path):
         assert read_feature(store, "view2:clicks", range(3)) == [0, 1, 2]
         store.teardown()
         assert list(client.scan_keys(prefix)) == []
+
+
+def test_null_creation_time_counts_as_the_event_time(store, tmp_path):
+    view = make_view(tmp_path, "created", ["clicks"], created_timestamp_column="creation_time")
+    store.apply([view])
+    frame = make_frame([0, 1], 10).assign(creation_time=[START_TIME, pd.NaT])
+    store.write_to_online_store("created", frame)
+    assert read_feature(store, "created:clicks", [0, 1]) == [10, 11]
+
+
+def test_tls_options_are_a_mapping(cluster, tmp_path):
+    cluster.run_local("start", "--tls", *format_flags(base_port=cluster.base_port,
+                                                      **DEFAULT_SETTINGS))
+    store = create_store(tmp_path, cluster.seed,
+                         tls={"ca_file": str(cluster.directory / "tls/ca.pem")})
+    store.write_to_online_store("view", make_frame([1], 10))
+    assert read_feature(store, "view:clicks", [1]) == [11]
