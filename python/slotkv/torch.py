@@ -4,6 +4,10 @@ import collections
 import concurrent.futures
 import dataclasses
 import functools
+import os
+import threading
+import weakref
+from collections.abc import Callable
 from typing import Any, Literal
 
 import numpy as np
@@ -11,11 +15,14 @@ import torch
 from numpy.typing import NDArray
 
 from slotkv import _native
+from slotkv._arrays import convert_ids
 from slotkv._dtypes import convert_to_float32
+from slotkv.errors import UnknownOutcomeError
 from slotkv.table import Table
 
 _MAX_PREFETCH_COUNT = 16
 _MAX_THREAD_COUNT = 32
+_GRADIENT_ERRORS = (ValueError, ArithmeticError)
 
 
 @functools.cache
@@ -35,9 +42,61 @@ class _Lookup:
 class _Prefetch:
     key: tuple[Table, int]  # With the fork count: a child cannot wait for its parent's thread.
     input_ids: NDArray[np.int64]
-    lookup: "concurrent.futures.Future[_Lookup]"
-    # Of the module's updates since the prefetch began.
-    updated_ids: list[NDArray[np.int64]] = dataclasses.field(default_factory=list)
+    is_stale: NDArray[np.bool_]  # For each of `input_ids`: an update has ended since the start.
+    lookup: "concurrent.futures.Future[_Lookup]" = dataclasses.field(init=False)
+
+
+class _BackwardPass:
+    """The steps of one backward(). None starts before its end, so none outlasts its failure."""
+
+    def __init__(self) -> None:
+        self.steps: list[Callable[[], None]] = []
+
+    def apply_steps(self) -> None:
+        executor = _get_executor(_native.get_fork_count())
+        futures = [executor.submit(step) for step in self.steps]
+        errors = [error for future in futures if (error := future.exception()) is not None]
+        if errors:
+            # A trainer that skips invalid gradients must still learn of a failed request.
+            raise max(errors, key=lambda error: (isinstance(error, UnknownOutcomeError),
+                                                 not isinstance(error, _GRADIENT_ERRORS)))
+
+
+# Guards the next two collections, and each module's queue of prefetches.
+_LOCK = threading.Lock()
+_PREFETCHES: "weakref.WeakSet[_Prefetch]" = weakref.WeakSet()
+# By the ID of PyTorch's graph task, whose final callback owns the value.
+_BACKWARD_PASSES: "weakref.WeakValueDictionary[int, _BackwardPass]" = weakref.WeakValueDictionary()
+os.register_at_fork(before=_LOCK.acquire, after_in_parent=_LOCK.release,
+                    after_in_child=_LOCK.release)
+
+
+def _queue_step(step: Callable[[], None]) -> None:
+    """Requires a backward pass on this thread."""
+    task_id = torch._C._current_graph_task_id()
+    with _LOCK:
+        backward_pass = _BACKWARD_PASSES.get(task_id)
+        if backward_pass is None:
+            backward_pass = _BACKWARD_PASSES[task_id] = _BackwardPass()
+            torch.autograd.Variable._execution_engine.queue_callback(backward_pass.apply_steps)
+        backward_pass.steps.append(step)
+
+
+def _apply_step(
+    table: Table, ids: NDArray[np.int64], gradients: NDArray[Any], learning_rate: float
+) -> None:
+    try:
+        table.apply_gradients(ids, gradients, learning_rate)
+    finally:
+        # A prefetch that is not registered yet starts its read after this update.
+        with _LOCK:
+            for prefetch in _PREFETCHES:
+                if prefetch.key[0].version == table.version:
+                    prefetch.is_stale |= np.isin(prefetch.input_ids, ids)
+
+
+def _convert_padding_id(padding_idx: int) -> int:
+    return int(convert_ids(padding_idx).view(np.int64))
 
 
 def _copy_ids(input: torch.Tensor) -> NDArray[np.int64]:
@@ -59,6 +118,8 @@ class EmbeddingBag(torch.nn.Module):
     and backward() returns once that is durable. A `learning_rate` of None freezes the rows.
     """
 
+    _requires_grad = True
+
     def __init__(
         self,
         table: Table,
@@ -75,6 +136,8 @@ class EmbeddingBag(torch.nn.Module):
             raise ValueError(f'table "{table.name}" has no optimizer; learning_rate must be None')
         if mode not in ("sum", "mean", "max"):
             raise ValueError(f'mode is {mode!r}; it must be "sum", "mean" or "max"')
+        if padding_idx is not None:
+            _convert_padding_id(padding_idx)
         self.table = table
         self.learning_rate = learning_rate
         self.mode = mode
@@ -88,18 +151,27 @@ class EmbeddingBag(torch.nn.Module):
     def extra_repr(self) -> str:
         return f"{self.table!r}, mode={self.mode!r}, learning_rate={self.learning_rate}"
 
-    def prefetch(self, input: torch.Tensor) -> None:
-        """Starts to read the rows for a later call with an equal `input`.
+    def requires_grad_(self, requires_grad: bool = True) -> "EmbeddingBag":
+        """False freezes the rows. A parent's method changes only parameters, so it misses them."""
+        self._requires_grad = requires_grad
+        return self
 
-        That call reads again the rows that this module has updated meanwhile. Only the last 16
-        unused prefetches are kept.
+    def prefetch(self, input: torch.Tensor) -> None:
+        """Starts to read the rows for a later call with an equal `input`. Any thread may call it.
+
+        That call reads again the rows that this process's modules have updated meanwhile. Only the
+        last 16 unused prefetches are kept.
         """
         input_ids = _copy_ids(input)
         fork_count = _native.get_fork_count()
-        lookup = _get_executor(fork_count).submit(_fetch_rows, self.table, input_ids)
-        self._prefetches.append(_Prefetch((self.table, fork_count), input_ids, lookup))
-        if len(self._prefetches) > _MAX_PREFETCH_COUNT:
-            self._prefetches.popleft().lookup.cancel()
+        prefetch = _Prefetch((self.table, fork_count), input_ids, np.zeros(input_ids.shape, bool))
+        with _LOCK:
+            _PREFETCHES.add(prefetch)
+        prefetch.lookup = _get_executor(fork_count).submit(_fetch_rows, self.table, input_ids)
+        with _LOCK:
+            self._prefetches.append(prefetch)
+            if len(self._prefetches) > _MAX_PREFETCH_COUNT:
+                self._prefetches.popleft().lookup.cancel()
 
     def forward(
         self,
@@ -107,15 +179,26 @@ class EmbeddingBag(torch.nn.Module):
         offsets: "torch.Tensor | None" = None,
         per_sample_weights: "torch.Tensor | None" = None,
     ) -> torch.Tensor:
+        if torch.jit.is_tracing():
+            raise RuntimeError("EmbeddingBag cannot be traced: the trace would return the rows of "
+                               "the example for every input")
+        if torch._C._current_graph_task_id() != -1:
+            raise RuntimeError(
+                "EmbeddingBag was called during backward(), as by activation checkpointing, and "
+                "its rows may have changed since the forward pass; call it outside checkpoint(), "
+                "and pass its result in"
+            )
         lookup = self._look_up(_copy_ids(input))
         rows = lookup.rows if lookup.rows.dtype == np.float32 else convert_to_float32(lookup.rows)
         weight = torch.from_numpy(rows).to(input.device)
         padding_index = None
-        if self.padding_idx is not None and self.padding_idx in lookup.ids:
-            padding_index = int(np.searchsorted(lookup.ids, self.padding_idx))
-        if self.learning_rate is not None and torch.is_grad_enabled():
+        if self.padding_idx is not None:
+            padding_id = _convert_padding_id(self.padding_idx)
+            if padding_id in lookup.ids:
+                padding_index = int(np.searchsorted(lookup.ids, padding_id))
+        if self.learning_rate is not None and self._requires_grad and torch.is_grad_enabled():
             weight.requires_grad_().register_hook(
-                functools.partial(self._start_update, self.table, lookup.ids, padding_index)
+                functools.partial(self._queue_update, self.table, lookup.ids, padding_index)
             )
         return torch.nn.functional.embedding_bag(
             torch.from_numpy(lookup.indexes).to(input.device, input.dtype),
@@ -129,30 +212,26 @@ class EmbeddingBag(torch.nn.Module):
 
     def _look_up(self, input_ids: NDArray[np.int64]) -> _Lookup:
         key = (self.table, _native.get_fork_count())
-        for prefetch in self._prefetches:
-            if prefetch.key == key and np.array_equal(prefetch.input_ids, input_ids):
-                break
-        else:
+        with _LOCK:
+            prefetch = next((prefetch for prefetch in self._prefetches if prefetch.key == key
+                             and np.array_equal(prefetch.input_ids, input_ids)), None)
+            if prefetch is not None:
+                self._prefetches.remove(prefetch)
+                _PREFETCHES.remove(prefetch)
+        if prefetch is None:
             return _fetch_rows(self.table, input_ids)
-        self._prefetches.remove(prefetch)
         lookup = prefetch.lookup.result()
-        if prefetch.updated_ids:
-            is_stale = np.isin(lookup.ids, np.concatenate(prefetch.updated_ids))
-            lookup.rows[is_stale] = self.table.get_rows(lookup.ids[is_stale])[0]
+        stale_indexes = np.unique(lookup.indexes[prefetch.is_stale])
+        if len(stale_indexes):
+            lookup.rows[stale_indexes] = self.table.get_rows(lookup.ids[stale_indexes])[0]
         return lookup
 
-    def _start_update(
+    def _queue_update(
         self, table: Table, ids: NDArray[Any], padding_index: int | None, gradient: torch.Tensor
     ) -> None:
-        if self.learning_rate is None:
+        if self.learning_rate is None or not self._requires_grad:
             return
         gradients = gradient.detach().cpu().numpy()
         if padding_index is not None:
             ids, gradients = np.delete(ids, padding_index), np.delete(gradients, padding_index, 0)
-        for prefetch in self._prefetches:
-            prefetch.updated_ids.append(ids)
-        update = _get_executor(_native.get_fork_count()).submit(
-            table.apply_gradients, ids, gradients, self.learning_rate
-        )
-        # The updates of all tables overlap each other and the rest of the backward pass.
-        torch.autograd.Variable._execution_engine.queue_callback(update.result)
+        _queue_step(functools.partial(_apply_step, table, ids, gradients, self.learning_rate))

@@ -1,0 +1,13 @@
+# A failed `backward()` left the other tables' updates in flight
+
+**Found by** an independent model tester of training. One table got a NaN gradient, and the other table's next call missed its own step in 10 of 10 rounds.
+
+**Cause.** Each update started in its gradient hook, and queued its own wait as a final callback. PyTorch stops at the first callback that raises, and runs none if a node of the graph raises.
+
+**Fix.** The hooks only collect the steps. One callback per backward pass starts them all, awaits them all, and raises an unknown outcome before another failed request, and that before an invalid gradient. A pass that fails earlier has started nothing. The callback owns the collection, and a weak dictionary finds it by the ID of PyTorch's graph task, so a failed pass leaks nothing.
+
+**Rejected.** Keeping the early start, and letting the next `forward()` await and report leftovers. A `take_cut()` after the exception could still divide the step, and the error would surface in an unrelated call.
+
+**Cost.** Updates overlap each other, but no longer the rest of the backward pass. Lookups are usually the first layer, so little of it is left. Not measured.
+
+**Tests.** `test_failed_backward_awaits_the_other_updates`, `test_invalid_gradient_does_not_hide_a_failed_request` and `test_backward_that_fails_in_another_layer_takes_no_step`.
