@@ -19,6 +19,7 @@
 #include "server/node_identity.h"
 #include "server/replication_monitor.h"
 #include "server/serving_core.h"
+#include "server/store_limits.h"
 #include "storage/store.h"
 #include "tls/context.h"
 
@@ -84,9 +85,11 @@ class WiredNode final : public Node,
       return "the node's TLS certificate or one of its issuers has expired";
     }
     if (condition == NodeCondition::kHealthy) {
-      return map_ == nullptr ? DescribeMetadataProblem(agent_->GetStatus())
-                             : DescribeServiceProblem(*map_, options_.node, BuildHealthReport(),
-                                                      agent_->GetStatus());
+      const nlohmann::json status = agent_->GetStatus();
+      if (map_ != nullptr)
+        return DescribeServiceProblem(*map_, options_.node, BuildHealthReport(), status);
+      const std::string problem = DescribeMetadataProblem(status);
+      return problem.empty() ? "the node has no slot map yet" : problem;
     }
     if (is_shutting_down_) return "the node is shutting down";
     if (!join_tracker_.GetProblem().empty()) return join_tracker_.GetProblem();
@@ -126,18 +129,10 @@ class WiredNode final : public Node,
     SLOTKV_RETURN_IF_ERROR(MigrateDirectory(environment_.file_system, identity_options));
     SLOTKV_RETURN_IF_ERROR(
         Assign(identity_, LoadOrCreateIdentity(environment_.file_system, identity_options)));
-    const storage::StoreOptions store_options{
-        .partition_count = identity_.partition_count,
-        .memory_bytes = budget_.store_bytes,
-        .outside_memory_bytes = options_.memory_bytes - budget_.store_bytes,
-        .disk_bytes = options_.disk_bytes,
-        .reserved_disk_bytes = options_.map_file_bytes,
-        .digest_secret = identity_.digest_secret,
-        .hash_secret = {loop.GetRandom(), loop.GetRandom()},
-        .max_entry_bytes = options_.max_entry_bytes,
-        .max_uncommitted_bytes = options_.max_uncommitted_bytes,
-        .max_extra_index_bytes = options_.max_extra_index_bytes,
-        .scrub_period = options_.scrub_period};
+    storage::StoreOptions store_options =
+        BuildStoreOptions(options_, budget_, identity_.partition_count);
+    store_options.digest_secret = identity_.digest_secret;
+    store_options.hash_secret = {loop.GetRandom(), loop.GetRandom()};
     return Assign(
         store_, storage::Store::Open(store_options, environment_.file_system, environment_.loops));
   }

@@ -86,6 +86,16 @@ std::string DescribeUnusedMemory(size_t partition_count, size_t min_partition_co
 absl::StatusOr<NodeIdentity> CreateIdentity(io::FileSystem& file_system,
                                             const IdentityOptions& options) {
   SLOTKV_RETURN_IF_ERROR(storage::CheckFileIsNew(file_system, kFileName));
+  const absl::StatusOr<size_t> count = ChoosePartitionCount(options);
+  SLOTKV_RETURN_IF_ERROR(count.status());
+  NodeIdentity identity{options.node, *count, options.digest_secret};
+  SLOTKV_RETURN_IF_ERROR(WriteIdentity(file_system, identity));
+  return identity;
+}
+
+}  // namespace
+
+absl::StatusOr<size_t> ChoosePartitionCount(const IdentityOptions& options) {
   const size_t min_count = storage::GetMinimumPartitionCount(options.store_bytes);
   // More partitions share fewer commits, each of which is padded
   // (journal/decisions/tooling/resource-defaults.md).
@@ -97,12 +107,8 @@ absl::StatusOr<NodeIdentity> CreateIdentity(io::FileSystem& file_system,
     return absl::InvalidArgumentError(DescribeUnusedMemory(count, min_count) +
                                       "; raise `partitions`, or lower `memory`");
   }
-  NodeIdentity identity{options.node, count, options.digest_secret};
-  SLOTKV_RETURN_IF_ERROR(WriteIdentity(file_system, identity));
-  return identity;
+  return count;
 }
-
-}  // namespace
 
 absl::StatusOr<NodeIdentity> LoadOrCreateIdentity(io::FileSystem& file_system,
                                                   const IdentityOptions& options) {

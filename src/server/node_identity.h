@@ -29,6 +29,9 @@ struct IdentityOptions {
   storage::DigestSecret digest_secret{};  // For a new directory.
 };
 
+// Returns the partition count of a new directory.
+absl::StatusOr<size_t> ChoosePartitionCount(const IdentityOptions& options);
+
 // Returns the identity of the data directory, after creating it if the directory is new. Fails if
 // the file is missing, corrupt, of another node or of an unknown format version.
 absl::StatusOr<NodeIdentity> LoadOrCreateIdentity(io::FileSystem& file_system,

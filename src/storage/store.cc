@@ -126,6 +126,16 @@ size_t GetMinimumPartitionCount(size_t memory_bytes) {
   return memory_bytes / kMaxPartitionMemoryBytes + 1;
 }
 
+absl::Status CheckMemoryLimit(const StoreOptions& options, const Geometry& geometry,
+                              size_t core_count) {
+  const size_t min_memory_bytes = FindMinimumMemory(options, geometry, core_count);
+  if (options.memory_bytes >= min_memory_bytes) return absl::OkStatus();
+  return absl::InvalidArgumentError(fmt::format(
+      "the store's share of the memory limit, {} bytes, is below the minimum of {} bytes for {} "
+      "partitions on {} cores",
+      options.memory_bytes, min_memory_bytes, options.partition_count, core_count));
+}
+
 absl::StatusOr<std::unique_ptr<Store>> Store::Open(const StoreOptions& options,
                                                    io::FileSystem& file_system,
                                                    std::span<io::EventLoop* const> loops) {
@@ -135,13 +145,7 @@ absl::StatusOr<std::unique_ptr<Store>> Store::Open(const StoreOptions& options,
   }
   const auto geometry = LoadGeometry(options, file_system);
   SLOTKV_RETURN_IF_ERROR(geometry.status());
-  const size_t min_memory_bytes = FindMinimumMemory(options, *geometry, loops.size());
-  if (options.memory_bytes < min_memory_bytes) {
-    return absl::InvalidArgumentError(fmt::format(
-        "the store's share of the memory limit, {} bytes, is below the minimum of {} bytes for {} "
-        "partitions on {} cores",
-        options.memory_bytes, min_memory_bytes, options.partition_count, loops.size()));
-  }
+  SLOTKV_RETURN_IF_ERROR(CheckMemoryLimit(options, *geometry, loops.size()));
   // A larger disk limit cannot be undone, so it is stored only once recovery has succeeded.
   const auto stored = ReadLayoutFile(file_system, geometry->directory_id);
   SLOTKV_RETURN_IF_ERROR(stored.status());

@@ -41,6 +41,12 @@ struct StoreOptions {
 // Returns the fewest partitions that can use all of StoreOptions::memory_bytes.
 size_t GetMinimumPartitionCount(size_t memory_bytes);
 
+struct Geometry;
+
+// Fails, naming the minimum, if `options.memory_bytes` does not cover the fixed costs.
+absl::Status CheckMemoryLimit(const StoreOptions& options, const Geometry& geometry,
+                              size_t core_count);
+
 class Store {
  public:
   // Opens or creates the partition files, for the serving cores `loops`. Fails, naming the minimum,

@@ -184,7 +184,13 @@ def test_commands_ignore_another_cluster_at_the_address_of_a_node(cluster, other
     cluster.start_server(0, [*command, f"--advertise={other_cluster.seed}"])
     cluster.seed = cluster.get_address(1)
     wait_until(lambda: cluster.get_cluster_status()["nodes"][0]["address"] == other_cluster.seed)
-    cluster.run_cli("cluster", "wait-healthy")
+
+    def has_only_the_wrong_address():
+        status = cluster.get_cluster_status()
+        return status["slots"]["healthy"] == SLOT_COUNT and status["settled"] and [
+            "answers at its address" in problem for problem in status["problems"]] == [True]
+
+    wait_until(has_only_the_wrong_address)
 
     cluster.run_cli("cluster", "remove-node", "--node", 3)  # It starts at the first other node.
     assert len(other_cluster.get_cluster_status()["nodes"]) == 4

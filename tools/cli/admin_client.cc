@@ -38,17 +38,33 @@ nlohmann::json ReadOwnStatus(const AdminClient& client, RespConnection& connecti
   return status;
 }
 
-// Returns why `address` does not answer, or "". An error reply is an answer.
-std::string ProbeClientPort(const std::string& address, const ClientAccess& access) try {
-  RespConnection(address, access, kProbeTimeout).Execute({"PING"});
+// Returns why `node` does not answer, or "". See ProbeClientPorts().
+std::string ProbeClientPort(const nlohmann::json& node, const ClientAccess& access,
+                            const std::optional<std::string>& cluster_id) try {
+  RespConnection connection(node.at("address"), access, kProbeTimeout);
+  if (cluster_id) {
+    CheckNodeIdentity(connection, *cluster_id, node.at("id"));
+  } else {
+    connection.Execute({"PING"});
+  }
   return "";
-} catch (const ReplyError&) {
-  return "";
+} catch (const ReplyError& error) {
+  return cluster_id ? error.what() : "";
 } catch (const std::exception& error) {
   return error.what();
 }
 
 }  // namespace
+
+void CheckNodeIdentity(RespConnection& connection, const std::string& cluster_id, NodeId node) {
+  const std::string info = connection.Execute({"INFO", "server", "cluster"});
+  const std::string actual_node = GetInfoField(info, "node_id");
+  const std::string actual_cluster_id = GetInfoField(info, "cluster_id");
+  if (actual_node != std::to_string(node) || actual_cluster_id != cluster_id) {
+    ThrowError("node {} of cluster ID \"{}\" answers at its address", actual_node,
+               actual_cluster_id);
+  }
+}
 
 Deadline GetDeadline(double timeout_seconds) {
   return std::chrono::steady_clock::now() +
@@ -82,15 +98,15 @@ nlohmann::json AdminClient::GetStatus() const {
 }
 
 std::map<NodeId, std::string> ProbeClientPorts(const std::vector<nlohmann::json>& nodes,
-                                               const ClientAccess& access) {
+                                               const ClientAccess& access,
+                                               const std::optional<std::string>& cluster_id) {
   constexpr size_t kBatchSize = 256;  // Each probe has a thread and a file descriptor.
   std::map<NodeId, std::string> errors;
   for (size_t first = 0; first < nodes.size(); first += kBatchSize) {
     std::map<NodeId, std::future<std::string>> probes;
     for (size_t index = first; index < std::min(first + kBatchSize, nodes.size()); ++index) {
       probes[nodes[index].at("id")] =
-          std::async(std::launch::async, ProbeClientPort,
-                     nodes[index].at("address").get<std::string>(), access);
+          std::async(std::launch::async, ProbeClientPort, nodes[index], access, cluster_id);
     }
     for (auto& [node, probe] : probes) {
       if (std::string error = probe.get(); !error.empty()) errors[node] = std::move(error);

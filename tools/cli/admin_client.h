@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 #include <nlohmann/json.hpp>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -13,6 +14,8 @@
 #include "tools/common/client_access.h"
 
 namespace slotkv::tools {
+
+class RespConnection;
 
 inline constexpr auto kProbeTimeout = std::chrono::seconds(3);
 
@@ -41,9 +44,13 @@ struct AdminClient {
 };
 
 // Returns the error of each of `nodes`, which are elements of a status, whose client port does not
-// answer this machine.
-std::map<NodeId, std::string> ProbeClientPorts(const std::vector<nlohmann::json>& nodes,
-                                               const ClientAccess& access);
+// answer this machine. With `cluster_id`, the node itself must answer and accept `access`. Without,
+// any reply shows a running process.
+std::map<NodeId, std::string> ProbeClientPorts(
+    const std::vector<nlohmann::json>& nodes, const ClientAccess& access,
+    const std::optional<std::string>& cluster_id = std::nullopt);
+// Throws unless `connection` leads to `node` of the cluster `cluster_id`.
+void CheckNodeIdentity(RespConnection& connection, const std::string& cluster_id, NodeId node);
 // Makes `status` unhealthy, with a problem that names the leader `node` and its `error`.
 void AddUnreachableLeader(nlohmann::json& status, NodeId node, const std::string& error);
 

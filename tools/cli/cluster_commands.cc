@@ -42,7 +42,8 @@ bool CheckLeaderPorts(nlohmann::json& status, const ClientAccess& access) {
   std::erase_if(leaders, [](const nlohmann::json& node) {
     return node.at("state") != "up" || node.at("leaders") == 0;
   });
-  const std::map<NodeId, std::string> errors = ProbeClientPorts(leaders, access);
+  const std::map<NodeId, std::string> errors =
+      ProbeClientPorts(leaders, access, status.at("cluster_id").get<std::string>());
   for (const auto& [node, error] : errors) AddUnreachableLeader(status, node, error);
   return errors.empty();
 }

@@ -6,6 +6,8 @@
 
 #include <cmath>
 
+#include "tools/cli/admin_client.h"
+
 namespace slotkv::tools {
 namespace {
 
@@ -84,7 +86,8 @@ NodeReport NodeProbe::TakeSample() try { return QueryNode(); } catch (const std:
 }
 
 NodeReport NodeProbe::QueryNode() {
-  if (!connection_) connection_.emplace(address_, access_, kTimeout);
+  if (!connection_)
+    CheckNodeIdentity(connection_.emplace(address_, access_, kTimeout), cluster_id_, node_);
   const Counters previous = std::exchange(
       counters_, ParseInfo(connection_->Execute({"INFO", "server", "clients", "memory", "stats",
                                                  "storage", "replication", "latencystats"})));

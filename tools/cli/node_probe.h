@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 
+#include "base/types.h"
 #include "tools/cli/resp_connection.h"
 
 namespace slotkv::tools {
@@ -35,8 +36,11 @@ class NodeProbe {
  public:
   static constexpr std::chrono::seconds kTimeout{2};
 
-  NodeProbe(std::string address, const ClientAccess& access)
-      : address_(std::move(address)), access_(access) {}
+  NodeProbe(std::string cluster_id, NodeId node, std::string address, const ClientAccess& access)
+      : cluster_id_(std::move(cluster_id)),
+        node_(node),
+        address_(std::move(address)),
+        access_(access) {}
 
   // Reports on the time since the previous call.
   NodeReport TakeSample();
@@ -49,6 +53,8 @@ class NodeProbe {
   // Returns the lines "SLOT READ_RATE WRITE_RATE [KEY]" of `SLOTKV subcommand` as objects.
   nlohmann::json QueryHotSpots(const char* subcommand);
 
+  std::string cluster_id_;
+  NodeId node_;
   std::string address_;
   const ClientAccess& access_;
   std::optional<RespConnection> connection_;

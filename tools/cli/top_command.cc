@@ -82,8 +82,9 @@ class ClusterSampler {
     std::vector<std::future<NodeReport>> reports;
     for (const json& node : nodes) {
       const std::string address = node.at("address");
+      const NodeId id = node.at("id");
       NodeProbe& probe =
-          probes_.try_emplace({node.at("id"), address}, address, access_).first->second;
+          probes_.try_emplace({id, address}, cluster_id_, id, address, access_).first->second;
       reports.push_back(std::async(std::launch::async, &NodeProbe::TakeSample, &probe));
     }
     json snapshot = {{"nodes", json::array()},

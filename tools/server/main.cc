@@ -187,6 +187,7 @@ int RunProgram(int argc, char** argv) {
     ServerConfig config = loader.Load();
     ThrowIfError(io::Ring::CheckAvailability());
     if (is_check_only) {
+      loader.CheckLimits(config);
       fmt::print("Node {}: {} cores, {} bytes of memory, {} bytes of disk, clients on {}\n",
                  config.node.node, config.runtime.serving_loop_count, config.node.memory_bytes,
                  config.node.disk_bytes, config.node.client_listen_address);

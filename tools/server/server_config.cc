@@ -13,6 +13,7 @@
 
 #include "base/address.h"
 #include "base/machine_clock.h"
+#include "server/store_limits.h"
 #include "storage/format/layout_file.h"
 #include "tools/common/errors.h"
 #include "tools/common/etcd_options.h"
@@ -263,11 +264,16 @@ void ValidateAddresses(const Config& config) {
 }
 
 // It reads the layout without locking the directory, so that a running node can be checked.
-void ValidateDiskLimit(const Config& config) {
+absl::StatusOr<storage::Layout> ReadLayout(const Config& config) {
   std::ifstream file(std::filesystem::path(config.data_directory) / storage::kLayoutFileName);
+  if (!file) return absl::NotFoundError("the data directory has no readable layout");
   std::ostringstream bytes;
   bytes << file.rdbuf();
-  const auto layout = storage::DecodeLayout(bytes.str());
+  return storage::DecodeLayout(bytes.str());
+}
+
+void ValidateDiskLimit(const Config& config) {
+  const auto layout = ReadLayout(config);
   if (!layout.ok()) return;  // The directory is new, or the start reports its damage.
   ThrowIfError(storage::CheckDiskLimit(
       {.disk_bytes = config.node.disk_bytes, .reserved_disk_bytes = config.node.map_file_bytes},
@@ -295,10 +301,29 @@ ServerConfigLoader::ServerConfigLoader(CLI::App& app, ResourceLimits limits)
   }
 }
 
-ServerConfig ServerConfigLoader::Load() const {
+ServerConfigLoader::Values ServerConfigLoader::ReadValues() const {
   Values values = flag_values_;
   if (!config_path_.empty()) values.merge(ReadConfigFile());
+  return values;
+}
 
+void ServerConfigLoader::CheckLimits(const ServerConfig& config) const {
+  const auto layout = ReadLayout(config);
+  if (!layout.ok() && !absl::IsNotFound(layout.status())) return;  // The start reports the damage.
+  const absl::Status status =
+      server::CheckStoreLimits(config.node, config.runtime.serving_loop_count,
+                               layout.ok() ? std::optional(layout->geometry) : std::nullopt);
+  if (status.ok()) return;
+  const Values values = ReadValues();
+  std::vector<std::string> origins;
+  for (const char* const name : {"memory", "disk", "cores", "partitions"}) {
+    if (values.contains(name)) origins.push_back(values.at(name).origin);
+  }
+  ThrowError("{} (see {})", std::string(status.message()), fmt::join(origins, ", "));
+}
+
+ServerConfig ServerConfigLoader::Load() const {
+  const Values values = ReadValues();
   ServerConfig config;
   for (const Key& key : kKeys) {
     const auto entry = values.find(key.name);

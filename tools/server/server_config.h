@@ -36,6 +36,8 @@ class ServerConfigLoader {
   // Returns the complete configuration, in which a flag overrides the file's key. Throws an error
   // that names the key and where its value came from. Requires: `app` has parsed the arguments.
   ServerConfig Load() const;
+  // Throws if a start would refuse the memory, disk, cores or partitions of `config`.
+  void CheckLimits(const ServerConfig& config) const;
 
  private:
   struct Value {
@@ -44,6 +46,7 @@ class ServerConfigLoader {
   };
   using Values = std::map<std::string, Value>;  // By key name.
 
+  Values ReadValues() const;
   Values ReadConfigFile() const;
   void FitServingThreads(const Values& values, io::RuntimeOptions& runtime) const;
   void FitMemory(server::NodeOptions& node) const;

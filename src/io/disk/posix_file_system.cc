@@ -1,6 +1,7 @@
 #include "io/disk/posix_file_system.h"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 
@@ -70,7 +71,11 @@ absl::StatusOr<std::vector<std::string>> ListRegularFiles(const std::filesystem:
 // their files open, and with them the shared locks that OpenFile() took.
 absl::Status WaitForEarlierWrites(const std::filesystem::path& path) {
   const FileDescriptor file = OpenPath(path, O_RDONLY);
-  if (file.IsValid() && flock(file.Get(), LOCK_EX) != 0) return MakeFileError("lock", path);
+  if (!file.IsValid() || flock(file.Get(), LOCK_EX | LOCK_NB) == 0) return absl::OkStatus();
+  // An exclusive lock is another program's, and proves that no shared one is left.
+  if (flock(file.Get(), LOCK_SH | LOCK_NB) != 0 && errno == EWOULDBLOCK) return absl::OkStatus();
+  spdlog::info("waiting until another process releases its shared lock on {}", path.string());
+  if (flock(file.Get(), LOCK_EX) != 0) return MakeFileError("lock", path);
   return absl::OkStatus();
 }
 

@@ -35,12 +35,12 @@ uint32_t GetMaxRecordBytes(const StoreOptions& options) {
 }
 
 // Leaves `segment_count` zero.
-Geometry ChooseGeometry(const StoreOptions& options, const io::FileSystem& file_system) {
-  const uint32_t write_block_bytes = file_system.GetPhysicalSectorBytes();
+Geometry ChooseGeometry(const StoreOptions& options, uint32_t sector_bytes,
+                        uint32_t write_block_bytes) {
   const uint64_t disk_bytes = options.disk_bytes / options.partition_count;
   const uint64_t memory_bytes = options.memory_bytes / options.partition_count;
   Geometry geometry{.partition_count = options.partition_count,
-                    .block_bytes = file_system.GetSectorBytes(),
+                    .block_bytes = sector_bytes,
                     .max_record_bytes = GetMaxRecordBytes(options),
                     .directory_id = ComputeDirectoryId(options.digest_secret)};
   const uint64_t min_batch_bytes = RoundUp(
@@ -102,7 +102,8 @@ uint64_t ComputeDirectoryId(const DigestSecret& secret) {
 absl::StatusOr<Geometry> LoadGeometry(const StoreOptions& options, io::FileSystem& file_system) {
   const auto stored = ReadLayoutFile(file_system, ComputeDirectoryId(options.digest_secret));
   SLOTKV_RETURN_IF_ERROR(stored.status());
-  Geometry geometry = stored->value_or(ChooseGeometry(options, file_system));
+  Geometry geometry = stored->value_or(
+      ChooseGeometry(options, file_system.GetSectorBytes(), file_system.GetPhysicalSectorBytes()));
   geometry.write_block_bytes = std::min(file_system.GetPhysicalSectorBytes(), geometry.page_bytes);
   if (geometry.partition_count != options.partition_count) {
     return MakeDirectoryError(fmt::format("{} has {} partitions, but identity.json has {}",
@@ -114,6 +115,16 @@ absl::StatusOr<Geometry> LoadGeometry(const StoreOptions& options, io::FileSyste
         fmt::format("the data directory was created for records of {} bytes; {} are required",
                     geometry.max_record_bytes, GetMaxRecordBytes(options)));
   }
+  SLOTKV_RETURN_IF_ERROR(SetSegmentCount(options, geometry));
+  return geometry;
+}
+
+absl::StatusOr<Geometry> PredictGeometry(const StoreOptions& options,
+                                         const std::optional<Geometry>& stored) {
+  constexpr uint32_t kSmallestSectorBytes = 512;
+  Geometry geometry =
+      stored.value_or(ChooseGeometry(options, kSmallestSectorBytes, kSmallestSectorBytes));
+  geometry.write_block_bytes = kSmallestSectorBytes;
   SLOTKV_RETURN_IF_ERROR(SetSegmentCount(options, geometry));
   return geometry;
 }

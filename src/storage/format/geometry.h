@@ -4,6 +4,7 @@
 #include <absl/status/statusor.h>
 
 #include <cstdint>
+#include <optional>
 
 #include "base/bytes.h"
 #include "io/disk/file_system.h"
@@ -79,6 +80,10 @@ uint64_t ComputeDirectoryId(const DigestSecret& secret);
 // device, or chooses one for a new directory. Fails if the directory's files do not belong
 // together.
 absl::StatusOr<Geometry> LoadGeometry(const StoreOptions& options, io::FileSystem& file_system);
+
+// Like LoadGeometry() without a file system. It assumes the sector size that needs the least space.
+absl::StatusOr<Geometry> PredictGeometry(const StoreOptions& options,
+                                         const std::optional<Geometry>& stored);
 
 // Fails if the existing files of `geometry` cannot have the disk limit of `options`.
 absl::Status CheckDiskLimit(StoreOptions options, Geometry geometry);
