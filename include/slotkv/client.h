@@ -174,6 +174,8 @@ class Client {
 
   // Empty if the client started on nodes of release 0.2.0, which do not report it.
   const std::string& GetClusterId() const;
+  // Returns the nodes of the last routing table, as seeds for another client. Empty after a fork.
+  std::vector<std::string> ListNodeAddresses() const;
 
   // Returns the result of ClientOptions::is_interrupted, for operations that make several calls.
   bool IsInterrupted() const;

@@ -60,22 +60,28 @@ class _ProcessState:
 class Session:
     """Connects at its first use in each process, and always to the same cluster.
 
-    A pickle of it holds only the options and the cluster's ID. The password None stands for
-    $SLOTKV_PASSWORD, which is read again after unpickling.
+    A pickle of it holds only the options, the cluster's ID and some nodes' addresses. The password
+    None stands for $SLOTKV_PASSWORD, which is read again after unpickling.
     """
 
     def __init__(
-        self, connection_arguments: tuple[Any, ...], spin_duration: float, cluster_id: bytes = b""
+        self,
+        connection_arguments: tuple[Any, ...],
+        spin_duration: float,
+        cluster_id: bytes = b"",
+        fallback_seeds: tuple[bytes, ...] = (),
     ) -> None:
         self._spin_duration = spin_duration
         self._connection_arguments = connection_arguments
         self.cluster_id = cluster_id
+        self._fallback_seeds = fallback_seeds
         self._environment_password = os.environb.get(b"SLOTKV_PASSWORD", b"")
         self._is_closed = False
         self._states: dict[int, _ProcessState] = {}  # By fork count.
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return Session, (self._connection_arguments, self._spin_duration, self.cluster_id)
+        return Session, (self._connection_arguments, self._spin_duration, self.cluster_id,
+                         self._fallback_seeds)
 
     def get_connection(self) -> _native.Connection:
         return self.wait_for_connection(None)[0]
@@ -156,6 +162,7 @@ class Session:
                 if password is None:
                     password = self._environment_password
                 options.append(self.cluster_id)
+                seeds = list(dict.fromkeys([*seeds, *self._fallback_seeds]))
                 connection = _native.Connection(seeds, password, *options)
                 attempt = concurrent.futures.Future()
                 attempt.set_running_or_notify_cancel()  # So that no waiter can cancel it.
@@ -190,6 +197,7 @@ class Session:
             attempt.set_exception(error)
             return
         self.cluster_id = connection.get_cluster_id()
+        self._fallback_seeds = tuple(seed.encode() for seed in connection.get_fallback_seeds())
         attempt.set_result(connection)
 
     def _finish_wait(

@@ -1,5 +1,8 @@
 #include "connection.h"
 
+#include <algorithm>
+#include <random>
+
 #include "gil.h"
 
 namespace slotkv::python {
@@ -7,7 +10,19 @@ namespace slotkv::python {
 void Connection::Connect() {
   options_.is_interrupted = [this] { return is_closed_ || CheckSignals(); };
   std::unique_ptr<Client> client;
-  RunWithoutGil([&] { client = std::make_unique<Client>(options_); });
+  std::vector<std::string> addresses;
+  RunWithoutGil([&] {
+    client = std::make_unique<Client>(options_);
+    addresses = client->ListNodeAddresses();
+  });
+  // A new client asks all of its seeds at once, so it gets only a few more.
+  constexpr size_t kFallbackSeedCount = 3;
+  std::ranges::sample(addresses, std::back_inserter(fallback_seeds_), kFallbackSeedCount,
+                      std::minstd_rand(std::random_device{}()));
+  for (const std::string& seed : fallback_seeds_) {
+    if (std::ranges::find(options_.seeds, seed) == options_.seeds.end())
+      options_.seeds.push_back(seed);
+  }
   client_ = std::move(client);
   if (is_closed_) Close();
 }

@@ -21,7 +21,10 @@ class Connection {
   void Close();
 
   Client& GetClient() { return *client_; }
+  // For another client of this cluster. The seeds include GetFallbackSeeds().
   const ClientOptions& GetOptions() const { return options_; }
+  // Some nodes of the cluster, through which a copy can connect while the caller's seeds are down.
+  const std::vector<std::string>& GetFallbackSeeds() const { return fallback_seeds_; }
   // The handles are kept, so that a call need not allocate one.
   const Table& GetTable(const TableInfo& info);
   // For a table of another cluster, returns a handle that behaves like that of a dropped table.
@@ -29,6 +32,7 @@ class Connection {
 
  private:
   ClientOptions options_;
+  std::vector<std::string> fallback_seeds_;
   std::atomic<bool> is_closed_{false};
   std::unique_ptr<Client> client_;
   std::map<uint64_t, Table> tables_;                                  // By table ID.

@@ -157,6 +157,7 @@ void DefineConnection(py::module_& module) {
       .def("close", &Connection::Close)
       .def("get_cluster_id",
            [](Connection& self) { return py::bytes(self.GetClient().GetClusterId()); })
+      .def("get_fallback_seeds", &Connection::GetFallbackSeeds)
       .def("get_with_expiry", &GetWithExpiry)
       .def("open_table",
            [](Connection& self, const std::string& name) {

@@ -22,6 +22,7 @@ class Backend {
   // Ends the background threads and cancels all present and future batches.
   virtual void Stop() = 0;
 
+  virtual std::vector<std::string> ListNodeAddresses() { return {}; }
   virtual size_t GetSlotCount() const { return kSlotCount; }
   virtual Instant GetTime() const { return std::chrono::steady_clock::now(); }
   virtual void SleepUntil(Instant time) { std::this_thread::sleep_until(time); }

@@ -153,6 +153,11 @@ class Client::Implementation {
 
   const std::string& GetClusterId() const { return cluster_id_; }
 
+  std::vector<std::string> ListNodeAddresses() const {
+    if (IsInForkedChild()) return {};
+    return drivers_.front()->ListNodeAddresses();
+  }
+
   Duration GetTimeout(Timeout timeout) const { return timeout ? ClampTimeout(*timeout) : timeout_; }
 
   client::Backend& GetBackend() { return *drivers_.front(); }
@@ -194,6 +199,10 @@ Client::~Client() { Close(); }
 void Client::Close() { implementation_->Stop(); }
 
 const std::string& Client::GetClusterId() const { return implementation_->GetClusterId(); }
+
+std::vector<std::string> Client::ListNodeAddresses() const {
+  return implementation_->ListNodeAddresses();
+}
 
 bool Client::IsInterrupted() const { return implementation_->IsInterrupted(); }
 

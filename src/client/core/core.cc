@@ -120,6 +120,15 @@ bool Core::AreAllSeedsRejected() const {
   return std::ranges::all_of(seed_links_, &NodeLink::IsRejected);
 }
 
+std::vector<std::string> Core::ListNodeAddresses() const {
+  std::vector<std::string> addresses;
+  for (const auto& [address, link] : links_) {
+    if (std::ranges::find(cluster_.links, &link) != cluster_.links.end())
+      addresses.push_back(address);
+  }
+  return addresses;
+}
+
 bool Core::HasConflictingSeeds() const {
   return !context_.is_cluster_pinned &&
          std::ranges::any_of(seed_links_, &NodeLink::IsOfOtherCluster);

@@ -66,6 +66,7 @@ class Core final : private LinkObserver {
   // Returns whether the seeds are of several clusters, none of which the options name.
   bool HasConflictingSeeds() const;
   std::string DescribeSeedProblems() const;
+  std::vector<std::string> ListNodeAddresses() const;
   const std::string& GetClusterId() const { return context_.cluster_id; }
   // Returns whether a handshake is in progress. It needs events even if no batch is running.
   bool IsConnecting() const { return context_.connecting_link_count > 0; }

@@ -76,6 +76,11 @@ std::string Driver::GetClusterId() {
   return core_.GetClusterId();
 }
 
+std::vector<std::string> Driver::ListNodeAddresses() {
+  const Lock lock(mutex_);
+  return core_.ListNodeAddresses();
+}
+
 void Driver::Execute(const Batch& batch) {
   Waiter waiter;
   Lock lock(mutex_, std::defer_lock);

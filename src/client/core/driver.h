@@ -27,6 +27,7 @@ class Driver final : public Backend {
   ~Driver() override { Stop(); }
 
   std::string GetClusterId() override;
+  std::vector<std::string> ListNodeAddresses() override;
   void Execute(const Batch& batch) override;
   void Submit(const Batch& batch, Client::Completion on_done) override;
   void Poll(Duration max_wait) override;

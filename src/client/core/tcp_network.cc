@@ -36,7 +36,8 @@ class alignas(kCacheLineBytes) TcpNetwork::TcpConnection final : public Connecti
       : network_(network),
         handler_(handler),
         host_(ParseAddress(address).value_or(Address{}).host),
-        resolution_(ResolveAddress(address)),
+        address_(address),
+        resolution_(network.TakeResolution(address)),
         attempt_index_(network.attempt_counts_[address]++) {
     if (resolution_->is_done) {
       ConnectToResolvedAddresses();
@@ -47,6 +48,8 @@ class alignas(kCacheLineBytes) TcpNetwork::TcpConnection final : public Connecti
 
   ~TcpConnection() override {
     CloseSocket();
+    // A lookup can take longer than an attempt to connect, so the next attempt continues it.
+    if (resolution_->done_event != nullptr) network_.unused_resolutions_[address_] = resolution_;
     std::erase(network_.failed_connections_, this);
     if (network_.dispatching_connection_ == this) network_.dispatching_connection_ = nullptr;
   }
@@ -263,6 +266,7 @@ class alignas(kCacheLineBytes) TcpNetwork::TcpConnection final : public Connecti
   TcpNetwork& network_;
   ConnectionHandler& handler_;
   const std::string host_;
+  const std::string address_;
   const std::shared_ptr<Resolution> resolution_;
   const size_t attempt_index_ = 0;
   std::vector<const addrinfo*> untried_addresses_;
@@ -307,6 +311,11 @@ void TcpNetwork::RefreshPassword(std::string& password) {
   if (const auto passwords = ReadSecretFile(password_file_); passwords.ok()) {
     password = passwords->front();
   }
+}
+
+std::shared_ptr<Resolution> TcpNetwork::TakeResolution(const std::string& address) {
+  const auto entry = unused_resolutions_.extract(address);
+  return entry ? entry.mapped() : ResolveAddress(address);
 }
 
 std::unique_ptr<Connection> TcpNetwork::Connect(const std::string& address,
