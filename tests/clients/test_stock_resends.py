@@ -8,6 +8,7 @@ import subprocess
 
 import pytest
 
+from harness.prerequisites import report_missing_prerequisite
 from harness.programs import MIB, REPOSITORY, TIMEOUT_SECONDS, wait_until
 from network import find_missing_requirement, open_private_network
 from test_complete_answers import CONDA_DIRECTORY, NPM_PACKAGES
@@ -26,7 +27,7 @@ NODES = range(3)
 @pytest.fixture
 def firewall(cluster):
     if reason := find_missing_requirement():
-        (pytest.fail if os.environ.get("CI") else pytest.skip)(reason)
+        report_missing_prerequisite(reason)
     with open_private_network() as private_firewall:
         yield private_firewall
 

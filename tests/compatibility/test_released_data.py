@@ -14,6 +14,7 @@ import redis
 
 from harness.bulk import list_tables, read_values, start_cli
 from harness.file_systems import mount_file_system
+from harness.known_bugs import expect_known_bug, mark_known_bug
 from harness.programs import (
     KIB, MAX_KEY_BYTES, MAX_VALUE_BYTES, MIB, TIMEOUT_SECONDS, finish_process, wait_until
 )
@@ -103,13 +104,13 @@ def copy_to_full_file_system(cluster, tmp_path, sparse_mode, free_bytes=0):
 
 @pytest.mark.parametrize("release, timeout_seconds", [
     ("0.2.0", TIMEOUT_SECONDS),
-    pytest.param("0.1.0", 10, marks=pytest.mark.xfail(
-        strict=False, raises=AssertionError, reason="the new file slot_maps needs space")),
+    pytest.param("0.1.0", 10, marks=mark_known_bug("the new file slot_maps needs space")),
 ])
 def test_upgrade_needs_no_free_space(cluster, tmp_path, release, timeout_seconds):
     extract_cluster(cluster, release)
     with copy_to_full_file_system(cluster, tmp_path, "never"):
-        cluster.run_local("start", "--timeout", timeout_seconds)
+        with expect_known_bug(match="exited with 1"):
+            cluster.run_local("start", "--timeout", timeout_seconds)
         cluster.wait_until_settled()
         check_rows(cluster.connect_to_cluster(), build_rows(release))
         cluster.run_cli("cluster", "verify")
@@ -156,8 +157,7 @@ def test_sparse_copy_waits_for_free_space(cluster, tmp_path):
         assert list(cluster.directory.glob("*/data/*.damaged")) == []
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError,
-                   reason="slot_maps counts against `disk` only in a new directory")
+@mark_known_bug("slot_maps counts against `disk` only in a new directory")
 def test_empty_node_replaces_a_full_upgraded_one(cluster):
     extract_cluster(cluster, "0.2.0")
     cluster.run_local("start")
@@ -168,4 +168,5 @@ def test_empty_node_replaces_a_full_upgraded_one(cluster):
             client.set(f"filler-{index}", bytes(30 * KIB))
     cluster.kill_processes(2)
     shutil.rmtree(cluster.get_data_directory(2))
-    cluster.run_local("start", "--timeout", 10)
+    with expect_known_bug(match="exited with 1"):
+        cluster.run_local("start", "--timeout", 10)

@@ -1,10 +1,10 @@
-import os
 
 import pytest
 
 pytest.register_assert_rewrite("experiment", "faults", "record")
 
 from experiment import Experiment  # noqa: E402
+from harness.prerequisites import report_missing_prerequisite  # noqa: E402
 from network import find_missing_requirement, open_private_network  # noqa: E402
 
 
@@ -34,6 +34,6 @@ def experiment(pytestconfig, cluster):
 def partitionable_experiment(experiment):
     """An experiment whose processes all run in a new network namespace."""
     if reason := find_missing_requirement():
-        (pytest.fail if os.environ.get("CI") else pytest.skip)(reason)
+        report_missing_prerequisite(reason)
     with open_private_network() as experiment.firewall:
         yield experiment

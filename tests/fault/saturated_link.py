@@ -3,9 +3,8 @@
 import re
 import subprocess
 
-import pytest
-
 from harness.bulk import connect_native_client
+from harness.prerequisites import report_missing_prerequisite
 from network import NODE_GROUP_IDS, run_nft, use_ethernet_packets
 
 
@@ -18,7 +17,7 @@ def limit_input_of_node(experiment, node, bytes_per_second, queue_packet_count):
     run_nft([f"add rule ip faults output {condition} ip dscp set cs1" for condition in (
         f"tcp dport {port}", f"ct mark {NODE_GROUP_IDS[node]} ct direction reply")])
     if subprocess.run(["ip", "link", "add", "ifb0", "up", "type", "ifb"]).returncode != 0:
-        pytest.skip("the kernel has no ifb device")
+        report_missing_prerequisite("the kernel has no ifb device")
     commands = [
         f"qdisc add dev ifb0 root handle 1: tbf rate {bytes_per_second}bps burst 16k limit 1",
         f"qdisc add dev ifb0 parent 1:1 pfifo limit {queue_packet_count}",

@@ -2,14 +2,13 @@
 
 import shutil
 
-import pytest
-
 from faults import corrupt_value
+from harness.known_bugs import expect_known_bug, mark_known_bug
 from harness.programs import wait_until
 from harness.wire import SLOT_COUNT
 
 
-@pytest.mark.xfail(strict=False, reason="a copy cannot mark one key as unreadable")
+@mark_known_bug("a copy cannot mark one key as unreadable")
 def test_corrupt_record_of_the_last_replica_leaves_its_other_keys_readable(experiment):
     cluster = experiment.cluster
     experiment.start_small_cluster(3, "spin-interval=0")
@@ -26,4 +25,5 @@ def test_corrupt_record_of_the_last_replica_leaves_its_other_keys_readable(exper
         experiment.start_node(node)
 
     wait_until(lambda: experiment.get_status(0)["slots"]["healthy"] >= SLOT_COUNT - 1)
-    assert cluster.run_cli("get", intact_key, "--timeout", 5).stdout == b"hello"
+    with expect_known_bug(match="exited with 1"):
+        assert cluster.run_cli("get", intact_key, "--timeout", 5).stdout == b"hello"

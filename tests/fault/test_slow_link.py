@@ -5,10 +5,9 @@ import re
 import subprocess
 import time
 
-import pytest
-
 from experiment import parse_port
 from harness.bulk import connect_native_client
+from harness.known_bugs import expect_known_bug, mark_known_bug
 from harness.programs import wait_until
 
 
@@ -56,7 +55,7 @@ def test_last_voter_copies_its_slots_over_a_slow_link(partitionable_experiment):
         client.put_many(values)
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a rejoin fills the link")
+@mark_known_bug("a rejoin fills the link", strict=False)
 def test_restart_on_a_slow_link_only_delays_calls(partitionable_experiment):
     experiment = partitionable_experiment
     experiment.start_cluster(3, cores=1)
@@ -68,6 +67,7 @@ def test_restart_on_a_slow_link_only_delays_calls(partitionable_experiment):
     time.sleep(6)
     experiment.start_node(0)
     time.sleep(15)
-    experiment.cluster.run_cli("cluster", "wait-healthy", "--timeout", 15)
-    experiment.wait_until_settled()
-    experiment.stop_load_and_check()
+    with expect_known_bug():
+        experiment.cluster.run_cli("cluster", "wait-healthy", "--timeout", 15)
+        experiment.wait_until_settled()
+        experiment.stop_load_and_check()

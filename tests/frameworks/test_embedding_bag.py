@@ -143,7 +143,7 @@ def test_requires_grad_freezes_the_rows(client):
     assert read_row(module) == -1
 
 
-@mark_known_bug("a parent module freezes only parameters", strict=True)
+@mark_known_bug("a parent module freezes only parameters")
 def test_requires_grad_of_a_parent_freezes_the_rows(client):
     output = torch.nn.Sequential(create_module(client)).requires_grad_(False)(INPUT)
     with expect_known_bug():

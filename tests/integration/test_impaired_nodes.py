@@ -8,6 +8,7 @@ import redis
 
 from harness.bench import Bench
 from harness.monitoring import fetch_metrics, fetch_path, get_metrics_address
+from harness.prerequisites import report_missing_prerequisite
 from harness.programs import KIB, REPOSITORY, wait_until
 
 
@@ -20,7 +21,7 @@ def small_file_system(cluster):
     result = subprocess.run(["mount", "-t", "tmpfs", "-o", "size=32m", "tmpfs", directory],
                             capture_output=True, text=True)
     if result.returncode != 0:
-        pytest.skip(f"cannot mount a tmpfs: {result.stderr}")
+        report_missing_prerequisite(f"cannot mount a tmpfs: {result.stderr}")
     try:
         cluster.run_local("start")
         cluster.wait_until_settled()

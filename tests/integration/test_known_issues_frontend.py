@@ -42,7 +42,7 @@ def test_redis_py_follows_a_failover_of_its_primary(cluster):
         assert client.get("key") == b"value"
 
 
-@mark_known_bug("the command needs 14 MiB, which exceeds the reserve")
+@mark_known_bug("the command needs 14 MiB, which exceeds the reserve", strict=False)
 def test_maximal_mget_stays_within_memory_beside_a_fleet(cluster):
     client, keys = store_keys_of_maximal_mget(cluster)
     with connect_fleet(cluster):
@@ -52,7 +52,7 @@ def test_maximal_mget_stays_within_memory_beside_a_fleet(cluster):
         assert cluster.get_peak_resident_bytes(0) <= 64 * MIB
 
 
-@mark_known_bug("no budget covers the guaranteed input of connections")
+@mark_known_bug("no budget covers the guaranteed input of connections", strict=False)
 def test_pipelines_of_a_fleet_stay_within_the_memory_of_the_smallest_node(cluster):
     cluster.create(memory=64 * MIB, server_option="leader-balancing=off")
     cluster.wait_until_settled()

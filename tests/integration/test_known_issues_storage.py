@@ -6,14 +6,14 @@ import signal
 import pytest
 
 from harness.bench import Bench, read_report
+from harness.known_bugs import expect_known_bug, mark_known_bug
 from harness.programs import MIB, wait_until
 from test_node_sizes import connect_fleet
 
 
 @pytest.mark.parametrize("memory_mib", [
     128,
-    pytest.param(96, marks=pytest.mark.xfail(
-        strict=False, raises=AssertionError, reason="its index cannot spare the whole margin")),
+    pytest.param(96, marks=mark_known_bug("its index cannot spare the whole margin", strict=False)),
 ])
 def test_small_node_stays_within_memory_while_a_peer_rejoins(cluster, memory_mib):
     cluster.create(cores=2, memory=memory_mib * MIB, disk=1024 * MIB)
@@ -38,7 +38,8 @@ def test_small_node_stays_within_memory_while_a_peer_rejoins(cluster, memory_mib
                 process.send_signal(signal.SIGINT)
         for process in processes:
             read_report(process)
-    assert cluster.get_peak_resident_bytes(0) <= memory_mib * MIB
+    with expect_known_bug():
+        assert cluster.get_peak_resident_bytes(0) <= memory_mib * MIB
 
 
 def test_small_node_stays_within_memory_while_its_footers_are_repaired(cluster):

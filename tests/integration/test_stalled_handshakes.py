@@ -74,7 +74,7 @@ def test_next_handshake_survives_the_stalled_ones_of_its_address(node):
     assert_served(connection)
 
 
-@mark_known_bug("before its handshake, a client equals a stalled one")
+@mark_known_bug("before its handshake, a client equals a stalled one", strict=False)
 def test_queued_handshake_survives_the_stalled_ones_of_its_address(node):
     node.open_stalled_sockets(MAX_CONNECTION_COUNT)
     connection = node.open_client_socket()

@@ -3,17 +3,17 @@
 import contextlib
 import subprocess
 
-import pytest
+from harness.prerequisites import report_missing_prerequisite
 
 
 def run_or_skip(*command):
-    """Returns the output of `command`. Skips the test if this host cannot run it."""
+    """Returns the output of `command`. Reports a missing prerequisite if it fails."""
     try:
         return subprocess.run(command, capture_output=True, text=True, check=True).stdout.strip()
     except FileNotFoundError:
-        return pytest.skip(f"{command[0]} is not installed")
+        return report_missing_prerequisite(f"{command[0]} is not installed")
     except subprocess.CalledProcessError as error:
-        return pytest.skip(f"cannot mount a file system: {error.stderr}")
+        return report_missing_prerequisite(f"cannot mount a file system: {error.stderr}")
 
 
 @contextlib.contextmanager

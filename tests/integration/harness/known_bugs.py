@@ -10,7 +10,8 @@ class KnownBugError(Exception):
     """Unlike AssertionError, the set-up of a test never raises it."""
 
 
-def mark_known_bug(reason, strict=False):
+def mark_known_bug(reason, strict=True):
+    """Pass `strict=False` only if the bug depends on timing."""
     return pytest.mark.xfail(strict=strict, raises=KnownBugError, reason=reason)
 
 
