@@ -193,6 +193,7 @@ void Driver::PollOnce(Lock& lock, Instant end) {
   has_poller_ = false;
   network_.DispatchEvents();
   if (network_.GetTime() >= core_.GetTimerTime()) core_.HandleTimers();
+  network_.DestroyClosedConnections();
   SendOutput(lock, /*is_idle=*/false);
   RunCompletions(lock);
 }

@@ -10,7 +10,7 @@
 
 namespace slotkv::client {
 
-// A handler may destroy its connection in any call.
+// A handler may close any connection in any call.
 class ConnectionHandler {
  public:
   virtual ~ConnectionHandler() = default;
@@ -25,9 +25,13 @@ class ConnectionHandler {
   virtual void OnRefusal(std::string_view reason) = 0;
 };
 
-// A byte stream. No method blocks or calls the handler. Destroying a connection closes it.
+// A byte stream. No method blocks or calls the handler.
 class Connection {
  public:
+  struct Closer {
+    void operator()(Connection* connection) const { connection->Close(); }
+  };
+
   virtual ~Connection() = default;
 
   // Starts to load what the next output will touch.
@@ -38,7 +42,14 @@ class Connection {
   virtual void CommitOutput(size_t size) = 0;
   // Starts to send the queued output.
   virtual void Flush() = 0;
+
+ private:
+  // No call of the handler follows. The environment decides when the object is destroyed.
+  virtual void Close() { delete this; }
 };
+
+// Resetting the handle closes the connection.
+using ConnectionHandle = std::unique_ptr<Connection, Connection::Closer>;
 
 class Environment {
  public:
@@ -50,8 +61,7 @@ class Environment {
   // Replaces `password` if it has been rotated.
   virtual void RefreshPassword(std::string& /*password*/) {}
   // Output is buffered until the connection is established. A failure is reported by OnClose().
-  virtual std::unique_ptr<Connection> Connect(const std::string& address,
-                                              ConnectionHandler& handler) = 0;
+  virtual ConnectionHandle Connect(const std::string& address, ConnectionHandler& handler) = 0;
 };
 
 }  // namespace slotkv::client

@@ -208,7 +208,7 @@ class NodeLink final : private ConnectionHandler {
   RequestTable requests_;
   std::optional<MapVersion> routes_request_;
 
-  std::unique_ptr<Connection> connection_;
+  ConnectionHandle connection_;
   bool is_established_ = false;
   bool is_awaiting_routes_ = false;
   bool serves_follower_reads_ = true;

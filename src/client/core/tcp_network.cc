@@ -46,14 +46,6 @@ class alignas(kCacheLineBytes) TcpNetwork::TcpConnection final : public Connecti
     }
   }
 
-  ~TcpConnection() override {
-    CloseSocket();
-    // A lookup can take longer than an attempt to connect, so the next attempt continues it.
-    if (resolution_->done_event != nullptr) network_.unused_resolutions_[address_] = resolution_;
-    std::erase(network_.failed_connections_, this);
-    if (network_.dispatching_connection_ == this) network_.dispatching_connection_ = nullptr;
-  }
-
   void PrefetchOutput() override {
     PrefetchObject<Access::kWrite>(this);
     PrefetchBytes<Access::kWrite>(output_.Reserve(kTypicalRequestBytes).data(),
@@ -67,26 +59,24 @@ class alignas(kCacheLineBytes) TcpNetwork::TcpConnection final : public Connecti
     if (!output_.GetContents().empty()) QueueOutput();
   }
 
-  // Uses only fields that Flush() does not change.
+  // Uses only fields that Flush() and Close() do not change.
   void ReceiveInput(uint32_t events) {
     if (is_connected_ && (events & ~EPOLLOUT) != 0) receive_result_ = ReceiveBytes();
   }
 
-  void PrefetchHandler() const { handler_.PrefetchReceive(); }
+  void PrefetchHandler() const {
+    if (!is_closed_) handler_.PrefetchReceive();
+  }
 
   void HandleEvents(uint32_t events) {
+    if (is_closed_) return;
     if (socket_ == nullptr) {
       if (resolution_->is_done) ConnectToResolvedAddresses();
       return;
     }
     if (!is_connected_) return FinishConnect();
-    if ((events & ~EPOLLOUT) != 0) {
-      network_.dispatching_connection_ = this;
-      TcpNetwork& network = network_;
-      HandleInput();
-      if (network.dispatching_connection_ == nullptr) return;
-    }
-    if ((events & EPOLLOUT) != 0 && is_connected_) {
+    if ((events & ~EPOLLOUT) != 0) HandleInput();
+    if ((events & EPOLLOUT) != 0 && is_connected_ && !is_closed_) {
       network_.send_queue_.Resume(socket_);
       network_.has_new_output_ = true;
     }
@@ -101,6 +91,18 @@ class alignas(kCacheLineBytes) TcpNetwork::TcpConnection final : public Connecti
   static constexpr size_t kTypicalRequestBytes = 128;
   static constexpr size_t kMinReceiveBytes = 16 * kKiB;
   static constexpr size_t kMaxReceiveBytes = 256 * kKiB;
+
+  // Another thread may be in ReceiveInput(), so the socket stays open until the destruction.
+  void Close() override {
+    is_closed_ = true;
+    if (is_connected_) network_.send_queue_.Close(*socket_);
+    StopWatching();
+    // A lookup can take longer than an attempt to connect, so the next attempt continues it.
+    if (resolution_->done_event != nullptr) network_.unused_resolutions_[address_] = resolution_;
+    std::erase(network_.failed_connections_, this);
+    network_.closed_connections_.emplace_back(this);
+    network_.Interrupt();
+  }
 
   std::shared_ptr<SharedTlsSession> CreateTlsSession() const {
     if (!network_.tls_context_.has_value()) return nullptr;
@@ -201,18 +203,15 @@ class alignas(kCacheLineBytes) TcpNetwork::TcpConnection final : public Connecti
     return size;
   }
 
-  // The handler may destroy this connection.
   void PassInput() {
-    const TcpNetwork& network = network_;
     const std::string_view shared_input = std::exchange(shared_input_, {});
     const size_t consumed_size =
         handler_.OnReceive(shared_input.empty() ? input_.GetContents() : shared_input);
-    if (network.dispatching_connection_ == nullptr) return;
+    if (is_closed_) return;
     if (shared_input.empty()) return input_.Consume(consumed_size);
     if (consumed_size < shared_input.size()) input_.Append(shared_input.substr(consumed_size));
   }
 
-  // The handler may destroy this connection.
   void HandleInput() {
     if (receive_result_ > 0) {
       if (tls_ != nullptr && !DecryptInput()) return;
@@ -271,6 +270,7 @@ class alignas(kCacheLineBytes) TcpNetwork::TcpConnection final : public Connecti
   const size_t attempt_index_ = 0;
   std::vector<const addrinfo*> untried_addresses_;
   bool is_connected_ = false;  // From then on, the send queue has the output and sets EPOLLOUT.
+  bool is_closed_ = false;     // If so, `handler_` may have been destroyed.
   int watched_descriptor_ = -1;
   uint32_t watched_events_ = 0;
   size_t receive_bytes_ = kMinReceiveBytes;
@@ -298,6 +298,7 @@ TcpNetwork::TcpNetwork(const ClientOptions& options)
 }
 
 TcpNetwork::~TcpNetwork() {
+  DestroyClosedConnections();
   if (!tls_context_.has_value()) return;
   const OpenSslGuard guard;
   tls_context_.reset();
@@ -318,9 +319,8 @@ std::shared_ptr<Resolution> TcpNetwork::TakeResolution(const std::string& addres
   return entry ? entry.mapped() : ResolveAddress(address);
 }
 
-std::unique_ptr<Connection> TcpNetwork::Connect(const std::string& address,
-                                                ConnectionHandler& handler) {
-  return std::make_unique<TcpConnection>(*this, address, handler);
+ConnectionHandle TcpNetwork::Connect(const std::string& address, ConnectionHandler& handler) {
+  return ConnectionHandle(new TcpConnection(*this, address, handler));
 }
 
 void TcpNetwork::WaitForEvents(Instant spin_end, Instant end) {
@@ -366,7 +366,10 @@ void TcpNetwork::DispatchEvents() {
     failed_connections_.pop_back();
     connection->ReportFailure();
   }
+  DestroyClosedConnections();
 }
+
+void TcpNetwork::DestroyClosedConnections() { closed_connections_.clear(); }
 
 void TcpNetwork::Interrupt() { eventfd_write(interrupt_event_.Get(), 1); }
 

@@ -22,8 +22,8 @@ namespace slotkv::client {
 
 // Non-blocking TCP connections, with or without TLS, over one epoll instance. It must outlive them.
 // Threads: one at a time, except that one thread may be in WaitForEvents() meanwhile, and any
-// number may use the send queue. From the start of WaitForEvents() to the end of DispatchEvents(),
-// only its own handler may destroy a connection.
+// number may use the send queue. A connection may be closed at any time, also during
+// WaitForEvents(): only the network destroys it, once no event can refer to it.
 class TcpNetwork final : public Environment {
  public:
   // Throws ClientError if a TLS file is invalid, or the process is out of file descriptors.
@@ -33,14 +33,15 @@ class TcpNetwork final : public Environment {
   Instant GetTime() const override { return std::chrono::steady_clock::now(); }
   Instant GetPollTime() const override { return poll_time_; }
   void RefreshPassword(std::string& password) override;
-  std::unique_ptr<Connection> Connect(const std::string& address,
-                                      ConnectionHandler& handler) override;
+  ConnectionHandle Connect(const std::string& address, ConnectionHandler& handler) override;
 
   // Returns once there are events, or at `end`. Busy-polls until `spin_end`, then sleeps.
   // Also reads the ready sockets, so that other threads need not wait for those system calls.
   void WaitForEvents(Instant spin_end, Instant end);
   // Calls the handlers of the connections that the last WaitForEvents() found ready.
   void DispatchEvents();
+  // DispatchEvents() ends with this. Requires: no WaitForEvents() has started since it returned.
+  void DestroyClosedConnections();
   // Makes the present or next WaitForEvents() return.
   void Interrupt();
 
@@ -61,8 +62,8 @@ class TcpNetwork final : public Environment {
   std::map<std::string, std::shared_ptr<Resolution>> unused_resolutions_;  // By address.
   FileDescriptor epoll_;
   FileDescriptor interrupt_event_;
-  std::vector<TcpConnection*> failed_connections_;   // Their handlers have yet to be told.
-  TcpConnection* dispatching_connection_ = nullptr;  // Reset if its handler destroys it.
+  std::vector<TcpConnection*> failed_connections_;  // Their handlers have yet to be told.
+  std::vector<std::unique_ptr<TcpConnection>> closed_connections_;
   std::array<epoll_event, 128> events_{};  // Each points to its connection; an interrupt to null.
   size_t event_count_ = 0;
   std::vector<char> input_buffer_ = std::vector<char>(96 * kKiB);  // For the input of `events_`.

@@ -34,7 +34,7 @@ class TunnelPolicy final : private ConnectionHandler {
   // The first of the direct attempts since the port last answered.
   Instant outage_start_time_ = Instant::max();
   Instant attempt_time_;  // Of the latest attempt or probe.
-  std::unique_ptr<Connection> probe_;
+  ConnectionHandle probe_;
 };
 
 }  // namespace slotkv::client

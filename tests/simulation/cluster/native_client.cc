@@ -146,9 +146,9 @@ void NativeClient::SubmitUnrecordedBatch(const client::Batch& batch, BatchCallba
   UpdateTimer();
 }
 
-std::unique_ptr<client::Connection> NativeClient::Connect(const std::string& address,
-                                                          client::ConnectionHandler& handler) {
-  return std::make_unique<StreamConnection>(*this, address, handler);
+client::ConnectionHandle NativeClient::Connect(const std::string& address,
+                                               client::ConnectionHandler& handler) {
+  return client::ConnectionHandle(new StreamConnection(*this, address, handler));
 }
 
 void NativeClient::UpdateTimer() {

@@ -49,8 +49,8 @@ class NativeClient final : private client::Environment {
   struct RunningCall;
 
   Instant GetTime() const override { return loop_.GetTime(); }
-  std::unique_ptr<client::Connection> Connect(const std::string& address,
-                                              client::ConnectionHandler& handler) override;
+  client::ConnectionHandle Connect(const std::string& address,
+                                   client::ConnectionHandler& handler) override;
 
   void UpdateTimer();
   void SubmitCall(RunningCall& call, Duration timeout);

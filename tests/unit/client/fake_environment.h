@@ -13,10 +13,9 @@ class FakeEnvironment final : public Environment {
  public:
   Instant GetTime() const override { return time_; }
 
-  std::unique_ptr<Connection> Connect(const std::string& address,
-                                      ConnectionHandler& handler) override {
+  ConnectionHandle Connect(const std::string& address, ConnectionHandler& handler) override {
     // A further connection, which a tunnel needs, is listed under the address and a "+".
-    if (!IsConnected(address)) return std::make_unique<FakeConnection>(*this, address, handler);
+    if (!IsConnected(address)) return ConnectionHandle(new FakeConnection(*this, address, handler));
     SLOTKV_CHECK(&connections_.at(address)->handler != &handler, "second connection to {}",
                  address);
     return Connect(address + "+", handler);
