@@ -197,7 +197,8 @@ class Client {
   // Reads one page for each item. Lookups wait behind a scan of more than a few hundred items.
   void ScanBatch(const ScanOptions& options, std::span<ScanItem> items, Timeout timeout = {});
 
-  // The items, and the memory that they refer to, must stay valid until `on_done`.
+  // The items, and the memory that they refer to, must stay valid until `on_done`; `options` need
+  // not.
   void GetBatchAsync(std::span<GetItem> items, Completion on_done, Timeout timeout = {});
   void WriteBatchAsync(std::span<WriteItem> items, Completion on_done, Timeout timeout = {});
   void ScanBatchAsync(const ScanOptions& options, std::span<ScanItem> items, Completion on_done,

@@ -10,6 +10,7 @@
 #include "client/core/driver.h"
 #include "client/core/fork_count.h"
 #include "protocol/limits.h"
+#include "slotkv/scan.h"
 
 namespace slotkv {
 namespace {
@@ -262,9 +263,14 @@ void Client::ScanBatch(const ScanOptions& options, std::span<ScanItem> items, Ti
 
 void Client::ScanBatchAsync(const ScanOptions& options, std::span<ScanItem> items,
                             Completion on_done, Timeout timeout) {
-  implementation_->Submit(
-      {.timeout = implementation_->GetTimeout(timeout), .scans = items, .scan_options = &options},
-      std::move(on_done));
+  // The call reads the options at each attempt, so its completion owns a copy.
+  const auto owned_options = std::make_shared<const ScanOptions>(options);
+  implementation_->Submit({.timeout = implementation_->GetTimeout(timeout),
+                           .scans = items,
+                           .scan_options = owned_options.get()},
+                          [owned_options, on_done = std::move(on_done)] {
+                            if (on_done) on_done();
+                          });
 }
 
 void client::BatchAccess::Execute(Client& client, Batch batch, Client::Timeout timeout) {

@@ -128,6 +128,22 @@ TEST(ClientTest, AsynchronousScanAdvancesEachCursor) {
   }
 }
 
+TEST(ClientTest, AsynchronousScanUsesItsOptionsAsTheyWerePassed) {
+  const std::array<ScriptedServer, 2> leaders;
+  ScriptedServer seed;
+  seed.SetLeaders(leaders);
+  Client client(seed.MakeClientOptions(/*io_thread_count=*/0));
+  ScanOptions options{.key_prefix = "item:"};
+  ScanItem item;
+  bool is_done = false;
+  // The item is encoded after the handshake with its leader, which needs Poll().
+  client.ScanBatchAsync(options, {&item, 1}, [&] { is_done = true; });
+  options.key_prefix = "user:";
+  while (!is_done) client.Poll(seconds(1));
+  ASSERT_EQ(item.entries.size(), 1);
+  EXPECT_EQ(item.entries[0].key, "item:0/0");
+}
+
 TEST(ClientTest, AsynchronousScanKeepsItsCursorAfterTimeout) {
   ScriptedServer server;
   const ScanOptions options{.key_prefix = "silent"};
