@@ -8,6 +8,25 @@ namespace slotkv::python {
 
 namespace py = pybind11;
 
+namespace {
+
+// Owns the entry of a call until its completion runs.
+class PendingEntry {
+ public:
+  explicit PendingEntry(py::object entry) : entry_(std::move(entry)) {}
+  // A call that fails its validation destroys its completion before it releases the GIL.
+  ~PendingEntry() {
+    if (entry_ && PyGILState_Check() == 0) entry_.release();
+  }
+
+  PyObject* Release() { return entry_.release().ptr(); }
+
+ private:
+  py::object entry_;
+};
+
+}  // namespace
+
 CompletionQueue::CompletionQueue() : fork_count_(client::GetForkCount()) {
   state_->event = FileDescriptor(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
   if (state_->event.Get() < 0) {
@@ -22,10 +41,10 @@ CompletionQueue::~CompletionQueue() {
 }
 
 Client::Completion CompletionQueue::CreateCompletion(py::object entry) {
-  return [state = state_, reference = entry.release().ptr()] {
+  return [state = state_, pending = std::make_shared<PendingEntry>(std::move(entry))] {
     std::unique_lock lock(state->mutex);
     const bool was_empty = state->entries.empty();
-    state->entries.push_back(reference);
+    state->entries.push_back(pending->Release());
     lock.unlock();
     if (was_empty) eventfd_write(state->event.Get(), 1);
   };

@@ -22,8 +22,8 @@ class CompletionQueue {
   // It is readable while the queue is not empty.
   int GetFileDescriptor() const { return state_->event.Get(); }
 
-  // Returns a function that appends `entry` and must be called exactly once, on any thread. Until
-  // then nothing frees `entry`, not even the interpreter's exit.
+  // Returns a function that appends `entry` and may be called once, on any thread. While that
+  // function exists uncalled, nothing frees `entry`, not even the interpreter's exit.
   Client::Completion CreateCompletion(pybind11::object entry);
 
   // Moves the entries to `output`. An exception from a signal handler could lose a returned list.
