@@ -451,8 +451,7 @@ void BatchSession::CheckStageTables(size_t count) {
   const protocol::TableView& tables = core_.GetTables();
   for (size_t index = 0; index < count; ++index) {
     storage::Lookup& lookup = stage.lookups[index];
-    lookup.value = tables.OmitOptimizerState(lookup.key, lookup.value);
-    const KeyStatus refusal = tables.CheckRow(lookup.key);
+    const KeyStatus refusal = tables.CheckRead(lookup.key, lookup.value);
     if (refusal == KeyStatus::kOk || SLOTKV_PLANTED_BUG("get_skips_table_check")) continue;
     ReadStatus& status = stage.statuses[index];
     if (refusal == KeyStatus::kTableDropped && status != ReadStatus::kOnFlash) {
@@ -621,10 +620,11 @@ BatchSession::Result BatchSession::GetResult(const Operation& operation) const {
         GetReadResult(read.state.status, read.lookups.front(), read.state.route.nodes[0]);
     if (read.reply_format == ReplyFormat::kValueWithExpiry)
       result.AddExpiryTime(read.lookups.front(), core_.GetExpiryClock());
-    if (read.needs_table_check) {
-      result.value = core_.GetTables().OmitOptimizerState(read.lookups.front().key, result.value);
+    const std::string_view key = read.lookups.front().key;
+    if (read.needs_table_check && core_.GetTables().IsRowServed(key)) {
+      result.value = core_.GetTables().GetRowLayout(key).OmitOptimizerState(result.value);
     }
-    return CheckTable(read, read.lookups.front().key, result);
+    return CheckTable(read, key, result);
   }
   if (operation.type == OperationType::kStream) {
     const auto& stream = static_cast<const StreamOperation&>(operation);

@@ -6,7 +6,6 @@
 #include "frontend/core.h"
 #include "frontend/resp/read_replies.h"
 #include "protocol/catalog/table_definition.h"
-#include "protocol/catalog/table_view.h"
 
 namespace slotkv::frontend {
 namespace {
@@ -65,9 +64,8 @@ size_t MultiRead::FillStage(std::string_view command, ReadStage& stage) const {
 
 void MultiRead::OmitOptimizerStates(std::span<storage::Lookup> lookups) const {
   if (!table_) return;
-  const protocol::TableView& tables = core_.GetTables();
   for (storage::Lookup& lookup : lookups)
-    lookup.value = tables.OmitOptimizerState(lookup.key, lookup.value);
+    lookup.value = row_layout_.OmitOptimizerState(lookup.value);
 }
 
 void MultiRead::AddLookups(std::span<const storage::Lookup> lookups) {
@@ -126,7 +124,7 @@ bool MultiRead::CheckTable() {
       (std::max(core_.GetMap().version, tables.GetMapVersion()) >= catalog_map_version_ ||
        SLOTKV_PLANTED_BUG("get_rows_trusts_old_catalog"));
   if (!std::exchange(has_resolved_name_, true)) {
-    table_id_ = status == KeyStatus::kOk ? id : 0;
+    if (status == KeyStatus::kOk) SelectTable(tables, id);
     return false;
   }
   if (is_current && status == KeyStatus::kOk) {
@@ -139,7 +137,7 @@ bool MultiRead::CheckTable() {
     is_version_pinned_ = id == table_id_;
     if (is_version_pinned_) return true;
     if (!is_streaming_) {
-      table_id_ = id;
+      SelectTable(tables, id);
       BeginArray();
       return false;
     }
@@ -159,6 +157,11 @@ bool MultiRead::CheckTable() {
     catalog_timer_->Start(kCatalogPollInterval);
   }
   return false;
+}
+
+void MultiRead::SelectTable(const protocol::TableView& tables, protocol::TableId table_id) {
+  table_id_ = table_id;
+  row_layout_ = tables.GetRowLayout(protocol::EncodeRowKeyPrefix(table_id));
 }
 
 void MultiRead::BeginArray() {

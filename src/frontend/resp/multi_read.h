@@ -6,6 +6,7 @@
 #include "frontend/connection/connection.h"
 #include "frontend/execution/read_path.h"
 #include "frontend/resp/command_table.h"
+#include "protocol/catalog/table_view.h"
 
 namespace slotkv::frontend {
 
@@ -58,6 +59,7 @@ class MultiRead {
  private:
   // Returns whether `table_id_` is the requested version and is live, after all reads so far.
   bool CheckTable();
+  void SelectTable(const protocol::TableView& tables, protocol::TableId table_id);
   void BeginArray();
   void FlushIfLarge();
 
@@ -65,6 +67,8 @@ class MultiRead {
   Core& core_;
   const std::optional<TableReference> table_;
   protocol::TableId table_id_ = 0;
+  protocol::RowLayout
+      row_layout_;  // Of `table_id_`. The core may lack its catalog when a row arrives.
   MapVersion catalog_map_version_ = 0;
   const size_t command_size_;
   const size_t item_count_;

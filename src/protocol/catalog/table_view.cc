@@ -15,7 +15,7 @@ TableView::TableView(const Catalog& catalog, MapVersion map_version)
       map_version_(map_version),
       tasks_(ListSlotTasks(catalog)),
       names_(catalog) {
-  definition_indexes_.reserve(catalog.GetTables().size());
+  served_tables_.reserve(catalog.GetTables().size());
   for (const auto& [table_id, table] : catalog.GetTables()) {
     if (!table.IsServed()) continue;
     const uint64_t prefix = LoadPrefix(EncodeRowKeyPrefix(table_id).data());
@@ -31,10 +31,9 @@ TableView::TableView(const Catalog& catalog, MapVersion map_version)
     definition.name.clear();
     if (definitions_.empty() || definitions_.back() != definition)
       definitions_.push_back(definition);
-    definition_indexes_[prefix] = definitions_.size() - 1;
-    const RowSizes sizes{static_cast<uint32_t>(GetRowBytes(definition)),
-                         static_cast<uint32_t>(GetStoredBytes(definition))};
-    if (sizes.stored_bytes > sizes.row_bytes) stateful_sizes_[prefix] = sizes;
+    const RowLayout layout{static_cast<uint32_t>(GetRowBytes(definition)),
+                           static_cast<uint32_t>(GetStoredBytes(definition))};
+    served_tables_[prefix] = {layout, definitions_.size() - 1};
   }
   std::ranges::sort(live_versions_);
   // Another node may already have the switch. So the outgoing version must not accept a write, and

@@ -16,8 +16,20 @@ namespace slotkv::protocol {
 
 class Catalog;
 
+// The sizes of the rows of one table, which never change.
+struct RowLayout {
+  // Returns what a get shows of a row's `stored_value`.
+  std::string_view OmitOptimizerState(std::string_view stored_value) const {
+    return stored_value.size() == stored_bytes ? stored_value.substr(0, row_bytes) : stored_value;
+  }
+
+  uint32_t row_bytes = 0;
+  uint32_t stored_bytes = 0;
+};
+
 // Immutable. Table IDs and tokens only increase, so a view tells one that has ended from one that
-// it does not know yet, and a request needs no catalog version.
+// it does not know yet, and a request needs no catalog version. A core's view can lose the catalog
+// between two tasks. So each method for a table either returns a status, or requires a served one.
 class TableView {
  public:
   // The view of a node that lacks the catalog of its map. It knows no table and no token.
@@ -27,7 +39,7 @@ class TableView {
 
   // `key` is a row key or starts with its prefix.
   bool IsRowServed(std::string_view key) const {
-    return key.size() >= kRowKeyPrefixBytes && definition_indexes_.contains(LoadPrefix(key.data()));
+    return key.size() >= kRowKeyPrefixBytes && served_tables_.contains(LoadPrefix(key.data()));
   }
   // Returns kOk, kTableDropped, or kUnavailable for a table that a later catalog may have.
   KeyStatus CheckRow(std::string_view key) const {
@@ -37,15 +49,19 @@ class TableView {
   }
   // Returns the definition of the row's table, without its name. Requires: IsRowServed(key).
   const TableDefinition& GetDefinition(std::string_view key) const {
-    return definitions_[definition_indexes_.at(LoadPrefix(key.data()))];
+    return definitions_[served_tables_.at(LoadPrefix(key.data())).definition_index];
   }
-  // Returns what a get of the row `key` shows of its `stored_value`.
-  std::string_view OmitOptimizerState(std::string_view key, std::string_view stored_value) const {
-    if (stateful_sizes_.empty() || key.size() < kRowKeyPrefixBytes) return stored_value;
-    const auto entry = stateful_sizes_.find(LoadPrefix(key.data()));
-    return entry != stateful_sizes_.end() && entry->second.stored_bytes == stored_value.size()
-               ? stored_value.substr(0, entry->second.row_bytes)
-               : stored_value;
+  // Requires: IsRowServed(key).
+  RowLayout GetRowLayout(std::string_view key) const {
+    return served_tables_.at(LoadPrefix(key.data())).layout;
+  }
+  // Like CheckRow(). With kOk, it also removes the optimizer's state from the row's `value`.
+  [[nodiscard]] KeyStatus CheckRead(std::string_view key, std::string_view& value) const {
+    if (key.size() < kRowKeyPrefixBytes) return CheckRow(key);
+    const auto table = served_tables_.find(LoadPrefix(key.data()));
+    if (table == served_tables_.end()) return CheckRow(key);
+    value = table->second.layout.OmitOptimizerState(value);
+    return KeyStatus::kOk;
   }
   // Like CheckRow(), but also kTableReplaced, or kUnavailable while a publication freezes the
   // table.
@@ -71,14 +87,12 @@ class TableView {
     return LoadFixed<uint32_t>(key) | uint64_t{LoadFixed<uint16_t>(key + 4)} << 32;
   }
 
-  struct RowSizes {
-    uint32_t row_bytes;
-    uint32_t stored_bytes;
+  struct ServedTable {
+    RowLayout layout;
+    size_t definition_index;
   };
 
-  // Both maps are by the key prefix of a served table.
-  absl::flat_hash_map<uint64_t, size_t> definition_indexes_;
-  absl::flat_hash_map<uint64_t, RowSizes> stateful_sizes_;  // Only if its optimizer has state.
+  absl::flat_hash_map<uint64_t, ServedTable> served_tables_;  // By key prefix.
   std::vector<TableDefinition> definitions_;  // Consecutive tables share an equal one.
   absl::flat_hash_map<uint64_t, KeyStatus> write_refusals_;  // By key prefix.
   // The name of each live table, its role, and its ID. Sorted.

@@ -56,8 +56,9 @@ WriteEvaluator::Result WriteEvaluator::Evaluate(Replica& replica, WriteOperation
   if (operation.update.IsSet()) {
     return ResolveUpdate(operation, mutation, state, tables.GetDefinition(mutation.key));
   }
-  if (state.value && (operation.catalog_checks & protocol::kRowFlag) != 0) {
-    state.value = tables.OmitOptimizerState(mutation.key, *state.value);
+  if (state.value && (operation.catalog_checks & protocol::kRowFlag) != 0 &&
+      !SLOTKV_PLANTED_BUG("write_skips_table_check")) {
+    state.value = tables.GetRowLayout(mutation.key).OmitOptimizerState(*state.value);
   }
   return ResolveCondition(operation, mutation, state);
 }

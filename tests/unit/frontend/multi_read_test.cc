@@ -192,5 +192,23 @@ TEST_F(MultiReadTest, GetRowsAwaitsTheCatalogOfTheNodesThatHaveReadItsRows) {
   EXPECT_EQ(read_while_behind(4), "*1\r\n$-1\r\n");
 }
 
+TEST_F(MultiReadTest, GetRowsOmitsOptimizerStateOfRowsThatArriveWithoutTheCatalog) {
+  catalog_.AddTable({.id = 1,
+                     .definition = {.name = "items",
+                                    .dtype = protocol::ElementType::kFloat32,
+                                    .dimension = 1,
+                                    .optimizer = {protocol::Optimizer::Type::kAdagrad}}});
+  AddRemoteKey(MakeRowKey(1, 7), {"row_sums"});
+  GetNode().tables = leader_->tables = protocol::TableView(catalog_, 5);
+  peer_process_->Pause();
+  client_->Send(EncodeCommand({"SLOTKV", "GETROWS", "items", "7"}));
+  world_.RunFor(10ms);
+  GetNode().tables = protocol::TableView();
+  peer_process_->Resume();
+  world_.RunFor(50ms);
+  GetNode().tables = leader_->tables;
+  EXPECT_EQ(client_->ReadReply(), "*1\r\n$4\r\nrow_\r\n");
+}
+
 }  // namespace
 }  // namespace slotkv::frontend
