@@ -7,6 +7,7 @@
 
 #include "benchmarks/load/commands.h"
 #include "benchmarks/load/machine_limits.h"
+#include "tools/common/arguments.h"
 
 namespace slotkv::bench {
 namespace {
@@ -46,7 +47,7 @@ class CommandLine {
 
   ExitStatus Execute(int argument_count, char** arguments) {
     try {
-      app_.parse(argument_count, arguments);
+      tools::ParseArguments(app_, std::span(arguments, argument_count));
     } catch (const CLI::ParseError& error) {
       return app_.exit(error) == 0 ? ExitStatus::kSuccess : ExitStatus::kInvalidInput;
     } catch (const std::exception& error) {
