@@ -3,7 +3,6 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_replace.h>
 #include <fmt/format.h>
-#include <toml++/toml.h>
 
 #include <CLI/CLI.hpp>
 #include <cmath>
@@ -14,7 +13,9 @@
 
 #include "benchmarks/load/value_codec.h"
 #include "protocol/limits.h"
+#include "tools/common/files.h"
 #include "tools/common/option_values.h"
+#include "tools/common/toml_file.h"
 
 namespace slotkv::bench {
 namespace {
@@ -191,10 +192,9 @@ void AddWorkloadOptions(CLI::App& command, Workload& workload) {
 void ApplyWorkloadFile(const std::string& path, CLI::App& command) {
   toml::table table;
   try {
-    table = toml::parse_file(path);
-  } catch (const toml::parse_error& error) {
-    throw std::invalid_argument(
-        fmt::format("{}:{}: {}", path, error.source().begin.line, error.description()));
+    table = tools::ParseToml(tools::ReadFile(path), path);
+  } catch (const std::runtime_error& error) {
+    throw std::invalid_argument(error.what());
   }
   for (const auto& [key, node] : table) {
     const std::string name(key.str());

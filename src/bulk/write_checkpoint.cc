@@ -5,6 +5,7 @@
 
 #include "base/bytes.h"
 #include "base/checksum.h"
+#include "base/json.h"
 #include "base/throw_error.h"
 #include "client/core/batch_access.h"
 
@@ -36,7 +37,7 @@ std::optional<std::string> ReadValue(Client& client, std::string_view key) {
 
 std::optional<WriteCheckpoint::State> WriteCheckpoint::State::Decode(std::string_view value) {
   try {
-    const nlohmann::json fields = nlohmann::json::parse(value);
+    const nlohmann::json fields = ParseJson(value);
     State state;
     fields.get_to(state);
     const bool is_valid =

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/check.h"
+#include "base/json.h"
 #include "control/agent.h"
 #include "frontend/frontend.h"
 #include "io/peer/peer_transport.h"
@@ -330,7 +331,12 @@ class WiredNode final : public Node,
 
   void ExecuteAdminRequest(const std::string& request,
                            Callback<void(absl::StatusOr<std::string>)> on_done) override {
-    const auto document = nlohmann::json::parse(request, nullptr, /*allow_exceptions=*/false);
+    nlohmann::json document;
+    try {
+      document = ParseJson(request);
+    } catch (const nlohmann::json::exception&) {
+      return agent_->ExecuteAdminRequest(request, std::move(on_done));  // It names the error.
+    }
     const bool is_digest = document.contains("command") && document.at("command") == "digest";
     // A forced recovery needs the positions, and may be what confirms this node's first map.
     if (is_digest && is_registered_ && document.value("positions", nlohmann::json()) == true) {

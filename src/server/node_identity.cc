@@ -7,6 +7,7 @@
 #include "base/bytes.h"
 #include "base/check.h"
 #include "base/checksum.h"
+#include "base/json.h"
 #include "storage/format/layout_file.h"
 
 namespace slotkv::server {
@@ -53,7 +54,7 @@ absl::Status MakeCorruptionError(std::string_view cause) {
 }
 
 absl::StatusOr<NodeIdentity> DecodeIdentity(const std::string& text) try {
-  const json document = json::parse(text);
+  const json document = ParseJson(text);
   const int version = document.at("format_version");
   if (version < kSha256FormatVersion || version > kFormatVersion) {
     return absl::FailedPreconditionError(fmt::format(

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/checksum.h"
+#include "base/json.h"
 #include "base/rate_limiter.h"
 #include "tools/bulk/progress.h"
 #include "tools/common/errors.h"
@@ -140,7 +141,7 @@ void ScanOutput::CheckPathsAreFree(size_t first_index) const {
 }
 
 std::optional<std::string> ScanOutput::LoadCheckpoint() try {
-  const json document = json::parse(ReadFile(checkpoint_path_));
+  const json document = ParseJson(ReadFile(checkpoint_path_));
   const json& checkpoint = document.at("checkpoint");
   if (document.at("version") != kCheckpointVersion ||
       document.at("checksum") != ComputeChecksum(checkpoint.dump())) {

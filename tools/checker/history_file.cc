@@ -7,6 +7,8 @@
 #include <nlohmann/json.hpp>
 #include <stdexcept>
 
+#include "base/json.h"
+
 namespace slotkv::checker {
 namespace {
 
@@ -93,7 +95,7 @@ absl::Status ReadHistoryFile(std::istream& input, uint32_t file_index, Histories
     ++location.line_number;
     if (line.empty()) continue;
     try {
-      AddOperation(Json::parse(line), location, histories);
+      AddOperation(ParseJson(line), location, histories);
     } catch (const std::exception& error) {
       return absl::InvalidArgumentError(
           fmt::format("line {}: {}", location.line_number, error.what()));

@@ -6,6 +6,7 @@
 #include <random>
 #include <thread>
 
+#include "base/json.h"
 #include "control/metadata/etcd_store.h"
 #include "tools/cli/resp_connection.h"
 #include "tools/common/errors.h"
@@ -14,7 +15,7 @@ namespace slotkv::tools {
 namespace {
 
 nlohmann::json SendRequest(RespConnection& connection, const nlohmann::json& request) {
-  return nlohmann::json::parse(connection.Execute({"SLOTKV", "ADMIN", request.dump()}));
+  return ParseJson(connection.Execute({"SLOTKV", "ADMIN", request.dump()}));
 }
 
 // SLOTKV STATUS is the second choice, because a node without roles does not know it.
@@ -22,7 +23,7 @@ nlohmann::json ReadStatus(RespConnection& connection) try {
   return SendRequest(connection, {{"command", "status"}});
 } catch (const ReplyError& error) {
   if (!std::string_view(error.what()).starts_with("NOPERM")) throw;
-  return nlohmann::json::parse(connection.Execute({"SLOTKV", "STATUS"}));
+  return ParseJson(connection.Execute({"SLOTKV", "STATUS"}));
 }
 
 // Returns the status of the node at `connection`, unless it is not of the cluster of `client`.

@@ -7,7 +7,7 @@
 #include "frontend/auth/credentials.h"
 #include "tools/common/files.h"
 #include "tools/common/option_values.h"
-#include "tools/server/toml_file.h"
+#include "tools/common/toml_file.h"
 
 namespace slotkv::tools {
 namespace {

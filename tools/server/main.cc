@@ -18,6 +18,7 @@
 #include "io/loop/ring.h"
 #include "io/loop/runtime.h"
 #include "server/node.h"
+#include "tools/common/arguments.h"
 #include "tools/common/errors.h"
 #include "tools/common/files.h"
 #include "tools/common/option_values.h"
@@ -95,7 +96,8 @@ void LogLoopStatistics(io::Runtime& runtime) {
 void ReloadSecurity(const ServerConfigLoader& loader, const server::NodeOptions& running_options,
                     HandshakePools& pools, io::Runtime& runtime, server::Node& node) try {
   // They are checked against the addresses in use, which the file may no longer name.
-  server::SecurityOptions security = LoadSecurityOptions(loader.Load().security, running_options);
+  server::SecurityOptions security =
+      LoadSecurityOptions(loader.LoadSecurityConfig(), running_options);
   pools.AssignPools(security);
   runtime.PostFromAnyThread(kControlLoop, [&node, security] {
     node.SetSecurity(security);
@@ -183,7 +185,7 @@ int RunProgram(int argc, char** argv) {
   app.add_flag("--check-config", is_check_only, "Check the configuration and io_uring, and exit");
   try {
     ReserveStandardDescriptors();
-    app.parse(argc, argv);
+    ParseArguments(app, std::span(argv, argc));
     ServerConfig config = loader.Load();
     ThrowIfError(io::Ring::CheckAvailability());
     if (is_check_only) {

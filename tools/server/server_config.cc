@@ -19,7 +19,7 @@
 #include "tools/common/etcd_options.h"
 #include "tools/common/files.h"
 #include "tools/common/option_values.h"
-#include "tools/server/toml_file.h"
+#include "tools/common/toml_file.h"
 
 namespace slotkv::tools {
 namespace {
@@ -32,7 +32,10 @@ struct Key {
   const char* default_text;  // nullptr: required. "": Load() derives the value, or there is none.
   const char* description;
   void (*apply)(Config& config, Text text);
+  bool is_reloaded = false;
 };
+
+constexpr bool kReloaded = true;
 
 constexpr const char* kRequired = nullptr;
 // Each thread keeps a processor busy. docs/performance.md derives how many a load needs.
@@ -140,29 +143,29 @@ constexpr auto kKeys = std::to_array<Key>({
        if (text != "off") config.metrics_listen_address = NormalizeAddress(text);
      }},
     {"password_file", "", "File with the read-write password; default: $SLOTKV_PASSWORD",
-     SetSecurityField<&SecurityConfig::password_file>},
+     SetSecurityField<&SecurityConfig::password_file>, kReloaded},
     {"read_only_password_file", "", "The read-only password; default: $SLOTKV_READ_ONLY_PASSWORD",
-     SetSecurityField<&SecurityConfig::read_only_password_file>},
+     SetSecurityField<&SecurityConfig::read_only_password_file>, kReloaded},
     {"admin_password_file", "", "The admin password; default: $SLOTKV_ADMIN_PASSWORD",
-     SetSecurityField<&SecurityConfig::admin_password_file>},
+     SetSecurityField<&SecurityConfig::admin_password_file>, kReloaded},
     {"credentials_file", "", "TOML file of named credentials, each for some tables and keys",
-     SetSecurityField<&SecurityConfig::credentials_file>},
+     SetSecurityField<&SecurityConfig::credentials_file>, kReloaded},
     {"peer_secret_file", "", "File with the nodes' shared secret; default: $SLOTKV_PEER_SECRET",
-     SetSecurityField<&SecurityConfig::peer_secret_file>},
+     SetSecurityField<&SecurityConfig::peer_secret_file>, kReloaded},
     {"tls_certificate_file", "", "The node's certificate and intermediate CAs; enables TLS",
-     SetSecurityField<&SecurityConfig::tls_certificate_file>},
+     SetSecurityField<&SecurityConfig::tls_certificate_file>, kReloaded},
     {"tls_key_file", "", "The certificate's key; default: in tls_certificate_file",
-     SetSecurityField<&SecurityConfig::tls_key_file>},
+     SetSecurityField<&SecurityConfig::tls_key_file>, kReloaded},
     {"tls", "", "For clients: off, optional or required; default: required with a certificate",
-     [](Config& config, Text text) { config.security.tls = ParseTlsMode(text); }},
+     [](Config& config, Text text) { config.security.tls = ParseTlsMode(text); }, kReloaded},
     {"tls_client_ca_file", "", "If set, TLS clients need a certificate from these CAs",
-     SetSecurityField<&SecurityConfig::tls_client_ca_file>},
+     SetSecurityField<&SecurityConfig::tls_client_ca_file>, kReloaded},
     {"peer_tls", "", "For peers: off, optional or required; default: required with a certificate",
-     [](Config& config, Text text) { config.security.peer_tls = ParseTlsMode(text); }},
+     [](Config& config, Text text) { config.security.peer_tls = ParseTlsMode(text); }, kReloaded},
     {"peer_tls_ca_file", "", "The CAs that issue the nodes' certificates",
-     SetSecurityField<&SecurityConfig::peer_tls_ca_file>},
+     SetSecurityField<&SecurityConfig::peer_tls_ca_file>, kReloaded},
     {"peer_tls_server_name", "", "Name in the peers' certificates; default: their hosts",
-     SetSecurityField<&SecurityConfig::peer_tls_server_name>},
+     SetSecurityField<&SecurityConfig::peer_tls_server_name>, kReloaded},
     {"etcd_ca_file", "", "The CAs that issue etcd's certificates; enables TLS",
      SetEtcdField<&control::EtcdAccess::ca_file>},
     {"etcd_certificate_file", "", "Client certificate for etcd",
@@ -322,8 +325,8 @@ void ServerConfigLoader::CheckLimits(const ServerConfig& config) const {
   ThrowError("{} (see {})", std::string(status.message()), fmt::join(origins, ", "));
 }
 
-ServerConfig ServerConfigLoader::Load() const {
-  const Values values = ReadValues();
+// A reload also needs the required keys, so that a truncated file does not remove the passwords.
+ServerConfig ServerConfigLoader::ApplyValues(const Values& values, bool is_reload) {
   ServerConfig config;
   for (const Key& key : kKeys) {
     const auto entry = values.find(key.name);
@@ -335,6 +338,7 @@ ServerConfig ServerConfigLoader::Load() const {
       if (*key.default_text != '\0') key.apply(config, key.default_text);
       continue;
     }
+    if (is_reload && !key.is_reloaded) continue;
     try {
       if (entry->second.text.empty()) ThrowError("the value is empty");
       key.apply(config, entry->second.text);
@@ -342,6 +346,16 @@ ServerConfig ServerConfigLoader::Load() const {
       ThrowError("{}: {}", entry->second.origin, error.what());
     }
   }
+  return config;
+}
+
+SecurityConfig ServerConfigLoader::LoadSecurityConfig() const {
+  return ApplyValues(ReadValues(), /*is_reload=*/true).security;
+}
+
+ServerConfig ServerConfigLoader::Load() const {
+  const Values values = ReadValues();
+  ServerConfig config = ApplyValues(values, /*is_reload=*/false);
   FitServingThreads(values, config.runtime);
   FitMemory(config.node);
   ValidateAddresses(config);

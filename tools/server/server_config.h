@@ -38,6 +38,8 @@ class ServerConfigLoader {
   ServerConfig Load() const;
   // Throws if a start would refuse the memory, disk, cores or partitions of `config`.
   void CheckLimits(const ServerConfig& config) const;
+  // Like Load(), but applies and checks only the keys that a running node can change.
+  SecurityConfig LoadSecurityConfig() const;
 
  private:
   struct Value {
@@ -48,6 +50,7 @@ class ServerConfigLoader {
 
   Values ReadValues() const;
   Values ReadConfigFile() const;
+  static ServerConfig ApplyValues(const Values& values, bool is_reload);
   void FitServingThreads(const Values& values, io::RuntimeOptions& runtime) const;
   void FitMemory(server::NodeOptions& node) const;
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/check.h"
+#include "base/json.h"
 #include "control/admin/admin_commands.h"
 #include "control/admin/cluster_status.h"
 #include "control/confirmation/map_quorum.h"
@@ -14,7 +15,7 @@ using nlohmann::json;
 
 constexpr size_t kMaxRequestBytes = 512 * kKiB;
 // Copying a JSON value is recursive.
-constexpr int kMaxRequestDepth = 4;
+constexpr size_t kMaxRequestDepth = 4;
 constexpr size_t kMaxConcurrentRequestCount = 64;
 // In the order of MetadataState.
 constexpr std::array kMetadataStateNames = {"unreachable", "uninitialized", "stale",
@@ -29,16 +30,11 @@ absl::StatusOr<json> ParseRequest(const std::string& text) {
     return absl::InvalidArgumentError(
         fmt::format("the request has {} bytes; the limit is {}", text.size(), kMaxRequestBytes));
   }
-  int max_depth = 0;
-  const auto limit_depth = [&](int depth, json::parse_event_t /*event*/, const json& /*value*/) {
-    max_depth = std::max(max_depth, depth);
-    return max_depth <= kMaxRequestDepth;
-  };
-  json request = json::parse(text, limit_depth, /*allow_exceptions=*/false);
-  if (max_depth > kMaxRequestDepth) {
+  if (const size_t depth = MeasureJsonDepth(text); depth > kMaxRequestDepth) {
     return absl::InvalidArgumentError(fmt::format(
-        "the request is nested {} levels deep; the limit is {}", max_depth, kMaxRequestDepth));
+        "the request is nested {} levels deep; the limit is {}", depth, kMaxRequestDepth));
   }
+  json request = json::parse(text, nullptr, /*allow_exceptions=*/false);
   if (!request.is_object() || !request["command"].is_string()) {
     return absl::InvalidArgumentError(
         "the request must be a JSON object with a string \"command\"");

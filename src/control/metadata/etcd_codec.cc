@@ -5,6 +5,7 @@
 #include <fmt/core.h>
 
 #include "base/check.h"
+#include "base/json.h"
 
 namespace slotkv::control {
 namespace {
@@ -58,7 +59,7 @@ std::string EncodeTransaction(const Transaction& transaction) {
 }
 
 absl::StatusOr<json> ParseEtcdResponse(const std::string& body) try {
-  json response = json::parse(body);
+  json response = ParseJson(body);
   if (response.contains("header")) return absl::StatusOr<json>(absl::in_place, std::move(response));
   const std::string message = response.value("message", json("no header")).dump();
   return absl::StrContains(message, "database space exceeded")
