@@ -1,11 +1,14 @@
 #include "tools/cli/daemon.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <poll.h>
 #include <spawn.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -35,6 +38,13 @@ std::string GetProcessIdentity(pid_t pid) {
   const std::vector<std::string> fields = absl::StrSplit(stat.substr(stat.rfind(')')), ' ');
   return fmt::format("{} {} {}", pid, fields.at(kStartTimeIndex),
                      ReadFirstLine("/proc/sys/kernel/random/boot_id"));
+}
+
+// Returns a string that a renamed directory keeps, and that a copy does not.
+std::string GetDirectoryIdentity(const std::filesystem::path& directory) {
+  struct stat status {};
+  if (stat(directory.c_str(), &status) != 0) ThrowSystemError("cannot stat {}", directory.string());
+  return fmt::format("{} {}", status.st_dev, status.st_ino);
 }
 
 // Returns whether `pid` has been sent SIGKILL, which stays pending until the process is gone.
@@ -87,8 +97,13 @@ pid_t SpawnDetached(std::vector<std::string> command, const std::filesystem::pat
 
 Daemon::Daemon(std::string name, std::filesystem::path directory)
     : name_(std::move(name)), directory_(std::move(directory)) {
-  const std::string identity = ReadFirstLine(directory_ / "process");
-  if (identity.empty()) return;
+  std::ifstream record(directory_ / "process");
+  std::string identity;
+  if (!std::getline(record, identity) || identity.empty()) return;
+  // The record of a process that release 0.4.0 or an earlier one has started has no second line.
+  if (std::string owner; std::getline(record, owner) && owner != GetDirectoryIdentity(directory_)) {
+    return;
+  }
   pid_ = std::atoi(identity.c_str());
   // The identity is checked after the pidfd is opened, so the pidfd refers to that process.
   FileDescriptor pidfd = OpenPidfd(pid_);
@@ -109,7 +124,8 @@ void Daemon::Start(std::vector<std::string> command) {
   log_start_offset_ = std::filesystem::file_size(log_path);
   pid_ = SpawnDetached(std::move(command), log_path);
   pidfd_ = OpenPidfd(pid_);
-  WriteFile(directory_ / "process", GetProcessIdentity(pid_) + "\n");
+  WriteFile(directory_ / "process",
+            fmt::format("{}\n{}\n", GetProcessIdentity(pid_), GetDirectoryIdentity(directory_)));
 }
 
 void Daemon::CheckRunning(std::optional<int> allowed_exit_status) const {
@@ -125,6 +141,18 @@ void Daemon::CheckRunning(std::optional<int> allowed_exit_status) const {
                                  : fmt::format("exited with status {}", WEXITSTATUS(status)),
              log_path.string(),
              fmt::join(std::span(lines).last(std::min(lines.size(), kQuotedLineCount)), "\n  "));
+}
+
+void Daemon::RunCheck(std::vector<std::string> command) const {
+  const FileDescriptor output(memfd_create("output", MFD_CLOEXEC));
+  if (output.Get() < 0) ThrowSystemError("cannot create a file for the output of {}", command[0]);
+  const std::string path = fmt::format("/proc/self/fd/{}", output.Get());
+  int status = 0;
+  waitpid(SpawnDetached(std::move(command), path), &status, 0);
+  if (status != 0) {
+    ThrowError("{} would not start with these settings, so they were not saved:\n  {}", name_,
+               std::string(absl::StripTrailingAsciiWhitespace(ReadFile(path))));
+  }
 }
 
 bool Daemon::HasExitedWith(int exit_status) const {

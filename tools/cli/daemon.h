@@ -13,8 +13,8 @@
 namespace slotkv::tools {
 
 // A background process that outlives the command that started it. Its directory holds its `log`
-// and a `process` file, which identifies it by PID, start time and boot. The object holds a pidfd,
-// so it never signals another process that has reused the PID.
+// and a `process` file, which identifies it by PID, start time and boot, and is void in a copy of
+// the directory. The object holds a pidfd, so it never signals a process that has reused the PID.
 class Daemon {
  public:
   // Attaches to the process that `directory` records, if it is running. `name` is for messages.
@@ -30,6 +30,8 @@ class Daemon {
   // Throws an error that quotes the end of the log if the process has exited since Start(),
   // unless with `allowed_exit_status`.
   void CheckRunning(std::optional<int> allowed_exit_status) const;
+  // Runs `command`, which checks the process's settings. Throws its output if it fails.
+  void RunCheck(std::vector<std::string> command) const;
   // Returns whether the process has exited with `exit_status` since Start().
   bool HasExitedWith(int exit_status) const;
 

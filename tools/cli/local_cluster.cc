@@ -73,6 +73,14 @@ LocalCluster::LocalCluster(LocalLayout layout) : layout_(std::move(layout)) {
   }
 }
 
+void LocalCluster::CheckNodeSettings() const {
+  for (int node = 0; node < std::ssize(nodes_); ++node) {
+    std::vector<std::string> command = layout_.BuildNodeCommand(node);
+    command.emplace_back("--check-config");
+    nodes_[node].RunCheck(std::move(command));
+  }
+}
+
 std::set<int> LocalCluster::Start(Deadline deadline) {
   LocalSettings& settings = layout_.settings;
   // A member that is killed during its first start never elects a leader again. No node has run

@@ -17,6 +17,8 @@ class LocalCluster {
   // Attaches to the processes that are running.
   explicit LocalCluster(LocalLayout layout);
 
+  // Throws unless slotkv-server accepts the settings of each node.
+  void CheckNodeSettings() const;
   // Starts every process that is not running, and waits until the cluster is healthy. Returns its
   // nodes, without those that it has removed.
   std::set<int> Start(Deadline deadline);

@@ -70,7 +70,11 @@ void RunStart(const LocalFlags& flags) {
     CheckUnchanged("--etcd-members", saved.etcd_member_count, settings.etcd_member_count);
     CheckUnchanged("--racks", saved.rack_count, settings.rack_count);
   }
-  const std::set<int> nodes = LocalCluster(layout).Start(GetDeadline(flags.timeout_seconds));
+  LocalCluster cluster(layout);
+  // The settings are saved even if a node fails or none starts, and every later start uses them.
+  if (is_new ? !settings.server_options.empty() : !flags.overrides.empty())
+    cluster.CheckNodeSettings();
+  const std::set<int> nodes = cluster.Start(GetDeadline(flags.timeout_seconds));
   fmt::print(
       "{} nodes are healthy. Connect with --seed {}{}\n", nodes.size(),
       layout.GetNode(*nodes.begin()).GetAddress(),
@@ -164,8 +168,14 @@ void AddSettingFlags(CLI::App& command, LocalFlags& flags) {
         flags.overrides.emplace_back([](LocalSettings& settings) { settings.uses_tls = true; });
       },
       "Require TLS for clients, peers and etcd, with a new CA in DIRECTORY/tls");
-  add_flag("--server-option", &LocalSettings::server_options,
-           "KEY=VALUE for slotkv-server, such as read-mode=confirm; repeatable");
+  command.add_option_function<std::vector<std::string>>(
+      "--server-option",
+      [&flags](const std::vector<std::string>& options) {
+        flags.overrides.emplace_back([options](LocalSettings& settings) {
+          for (const std::string& option : options) settings.SetServerOption(option);
+        });
+      },
+      "KEY=VALUE for slotkv-server, such as read-mode=confirm; KEY= removes it; repeatable");
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "base/json.h"
 #include "tools/common/certificate_authority.h"
 #include "tools/common/errors.h"
 #include "tools/common/files.h"
@@ -23,6 +24,13 @@ std::vector<int> SelectCpus(const LocalSettings& settings, int node) {
   return cpus;
 }
 
+// Returns the flag of slotkv-server for KEY=VALUE, without the value.
+std::string GetServerFlag(const std::string& option) {
+  std::string flag = "--" + option.substr(0, option.find('='));
+  std::ranges::replace(flag, '_', '-');
+  return flag;
+}
+
 }  // namespace
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LocalSettings, initial_node_count, base_port, etcd_member_count,
@@ -31,6 +39,16 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LocalSettings, initial_node_count, base_port,
 
 // A cluster of up to 24 nodes stays within 100 ports.
 int LocalSettings::GetNodeCapacity() const { return std::max(40, initial_node_count + 16); }
+
+void LocalSettings::SetServerOption(const std::string& option) {
+  const size_t separator_index = option.find('=');
+  if (separator_index == std::string::npos)
+    ThrowError("--server-option {:?} is not KEY=VALUE", option);
+  std::erase_if(server_options, [&](const std::string& saved_option) {
+    return GetServerFlag(saved_option) == GetServerFlag(option);
+  });
+  if (separator_index + 1 < option.size()) server_options.push_back(option);
+}
 
 std::string ProcessLayout::GetAddress(size_t port_index) const {
   return fmt::format("127.0.0.1:{}", ports.at(port_index));
@@ -51,7 +69,7 @@ void LocalLayout::CreateCertificates() const {
 void LocalLayout::LoadSettings() {
   const std::string path = GetSettingsPath();
   try {
-    const auto document = nlohmann::json::parse(ReadFile(path));
+    const auto document = ParseJson(ReadFile(path));
     if (const int version = document.at("format_version"); version != kFormatVersion) {
       ThrowError("{} has format_version {}; this program reads {}", path, version, kFormatVersion);
     }
@@ -145,9 +163,9 @@ std::vector<std::string> LocalLayout::BuildNodeCommand(int node) const {
          "--etcd-certificate-file=" + GetTlsPath("node.pem"),
          "--etcd-key-file=" + GetTlsPath("node.key"), "--etcd-ca-file=" + GetTlsPath("ca.pem")});
   }
-  for (std::string option : settings.server_options) {
-    std::replace(option.begin(), std::ranges::find(option, '='), '_', '-');  // From key to flag.
-    command.push_back("--" + option);
+  for (const std::string& option : settings.server_options) {
+    command.push_back(GetServerFlag(option) +
+                      std::string(std::ranges::find(option, '='), option.end()));
   }
   return command;
 }

@@ -40,6 +40,8 @@ struct LocalSettings {
 
   int GetNodeCount() const { return initial_node_count + added_node_count; }
   int GetNodeCapacity() const;
+  // KEY=VALUE replaces the saved value of that key, and KEY= removes it.
+  void SetServerOption(const std::string& option);
 };
 
 // Everything that is needed to start one process.
