@@ -230,10 +230,13 @@ std::vector<TableInfo> ListTables(Client& client);
 
 // Drops the table, and waits until no handle of it works and the nodes have deleted its rows.
 // Returns every dropped entry that has this name; the caller then passes each to
-// ForgetDroppedTable(). Until then, a repetition waits only for those entries, and keeps a table
-// that was created since. Throws kNotFound if there is no entry, and kConflict if the table has
-// other versions.
+// ForgetDroppedTable(). Until then, a repetition waits for those entries. Throws kNotFound if there
+// is no entry. Throws kConflict if the table has other versions, or if the name has both an entry
+// of an earlier drop and a new table; `name` may then be NAME@VERSION of that entry.
 std::vector<TableInfo> DropTable(Client& client, std::string_view name);
 void ForgetDroppedTable(Client& client, const TableInfo& info);
+// Drops exactly `table` and removes its entry, so it is always safe to repeat. Throws kConflict if
+// `table` has other versions or is unpublished.
+void DropTable(Client& client, const Table& table);
 
 }  // namespace slotkv

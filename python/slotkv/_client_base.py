@@ -37,6 +37,12 @@ def _create_schema(
     return _native.TableInfo(name, dtype_name, dimension, 0, options)
 
 
+def copy_names(names: Iterable[str]) -> list[str]:
+    if isinstance(names, str):
+        raise TypeError("names must be an iterable of names, not one str")
+    return list(names)
+
+
 class ClientBase:
     _should_connect_at_once: bool
 
@@ -154,8 +160,11 @@ class ClientBase:
         entries = self._session.get_connection().list_tables()
         return [self._create_handle(table_class, info) for info in entries if not info.is_dropped]
 
-    def _drop_table(self, name: str) -> None:
-        self._session.get_connection().drop_table(name)
+    def _drop_table(self, table: str | Table | AsyncTable) -> None:
+        if isinstance(table, (Table, AsyncTable)):
+            self._session.get_connection().drop_exact_table(self._get_infos([table])[0])
+        else:
+            self._session.get_connection().drop_table(table)
 
     def _get_infos(self, tables: Iterable[Table | AsyncTable]) -> list[_native.TableInfo]:
         cluster_id = self._session.get_connection().get_cluster_id()
@@ -185,9 +194,8 @@ class ClientBase:
         _native.publish(self._session.get_connection(), self._get_infos(versions), expected_infos)
 
     def _open_tables(self, table_class: type[AnyTable], names: Iterable[str]) -> list[AnyTable]:
-        if isinstance(names, str):
-            raise TypeError("names must be an iterable of names, not one str")
-        infos = _native.open_tables(self._session.get_connection(), list(names))
+        name_list = copy_names(names)
+        infos = _native.open_tables(self._session.get_connection(), name_list)
         return [self._create_handle(table_class, info) for info in infos]
 
     def _list_versions(

@@ -240,6 +240,20 @@ def defer_errors(
     return call_method
 
 
+async def run_in_thread(function: Callable[[], Result]) -> Result:
+    """Calls `function` outside the event loop. A cancellation interrupts its native calls."""
+    cancellation = _native.Cancellation()
+
+    def run_function() -> Result:
+        with cancellation:
+            return function()
+
+    try:
+        return await asyncio.to_thread(run_function)
+    finally:
+        cancellation.cancel()
+
+
 async def read_in_thread(read: Callable[[float | None], Result], timeout: float | None) -> Result:
     """Calls `read` outside the event loop, with what the wait for a thread leaves of `timeout`."""
     if (timeout := _convert_timeout(timeout)) is None:

@@ -1,6 +1,5 @@
 """The asyncio client."""
 
-import asyncio
 from collections.abc import AsyncIterator, Iterable
 from functools import partial
 from typing import Any
@@ -9,10 +8,12 @@ from numpy.typing import ArrayLike, DTypeLike
 
 from slotkv import _requests, changes
 from slotkv._arrays import Ids
-from slotkv._client_base import ClientBase, ValueAndExpiry, VersionState
+from slotkv._client_base import ClientBase, ValueAndExpiry, VersionState, copy_names
 from slotkv._import import Import
 from slotkv._requests import Bytes, Pairs, TimeToLive
-from slotkv._session import AsyncResult, defer_errors, iterate_in_thread, read_in_thread
+from slotkv._session import (
+    AsyncResult, defer_errors, iterate_in_thread, read_in_thread, run_in_thread
+)
 from slotkv.table import AsyncTable, RowsAndMask, prepare_get_rows, prepare_put_rows, prepare_update
 from slotkv.training import Initializer, Optimizer, encode_options
 
@@ -20,7 +21,8 @@ from slotkv.training import Initializer, Optimizer, encode_options
 class AsyncClient(ClientBase):
     """Has the options of Client, and its methods as coroutines. Any event loops may share it.
 
-    It connects in `async with`, or else at its first call. A cancelled write may still take effect.
+    It connects in `async with`, or else at its first call. A cancelled write may still take effect,
+    and so may a cancelled catalog command that has been sent.
     """
 
     _should_connect_at_once = False
@@ -156,7 +158,8 @@ class AsyncClient(ClientBase):
         request = prepare_update(AsyncTable, requests, float(learning_rate))
         return self._session.execute_async(request, timeout)
 
-    async def create_table(
+    @defer_errors
+    def create_table(
         self,
         name: str,
         dtype: DTypeLike,
@@ -166,24 +169,25 @@ class AsyncClient(ClientBase):
         optimizer: Optimizer = None,
         ttl: TimeToLive = None,
         id_bytes: int = 8,
-    ) -> AsyncTable:
+    ) -> AsyncResult[AsyncTable]:
         options = encode_options(initializer, optimizer, ttl, id_bytes)
-        return await asyncio.to_thread(
+        return run_in_thread(
             lambda: self._create_table(AsyncTable, name, dtype, dimension, options)
         )
 
     async def open_table(
         self, name: str, dtype: DTypeLike = None, dimension: int | None = None
     ) -> AsyncTable:
-        return await asyncio.to_thread(lambda: self._open_table(AsyncTable, name, dtype, dimension))
+        return await run_in_thread(lambda: self._open_table(AsyncTable, name, dtype, dimension))
 
     async def list_tables(self) -> list[AsyncTable]:
-        return await asyncio.to_thread(lambda: self._list_tables(AsyncTable))
+        return await run_in_thread(lambda: self._list_tables(AsyncTable))
 
-    async def drop_table(self, name: str) -> None:
-        await asyncio.to_thread(self._drop_table, name)
+    async def drop_table(self, name: str | AsyncTable) -> None:
+        await run_in_thread(lambda: self._drop_table(name))
 
-    async def create_version(
+    @defer_errors
+    def create_version(
         self,
         name: str,
         dtype: DTypeLike,
@@ -193,33 +197,49 @@ class AsyncClient(ClientBase):
         optimizer: Optimizer = None,
         ttl: TimeToLive = None,
         id_bytes: int = 8,
-    ) -> AsyncTable:
+    ) -> AsyncResult[AsyncTable]:
         options = encode_options(initializer, optimizer, ttl, id_bytes)
-        return await asyncio.to_thread(
+        return run_in_thread(
             lambda: self._create_version(AsyncTable, name, dtype, dimension, options)
         )
 
-    async def publish(
+    @defer_errors
+    def publish(
         self, versions: Iterable[AsyncTable], *, expected: Iterable[AsyncTable] | None = None
-    ) -> None:
-        await asyncio.to_thread(lambda: self._publish(versions, expected))
+    ) -> AsyncResult[None]:
+        version_list = list(versions)
+        expected_list = None if expected is None else list(expected)
+        return run_in_thread(lambda: self._publish(version_list, expected_list))
 
-    async def open_tables(self, names: Iterable[str]) -> list[AsyncTable]:
-        return await asyncio.to_thread(lambda: self._open_tables(AsyncTable, names))
+    @defer_errors
+    def open_tables(self, names: Iterable[str]) -> AsyncResult[list[AsyncTable]]:
+        name_list = copy_names(names)
+        return run_in_thread(lambda: self._open_tables(AsyncTable, name_list))
 
     async def list_versions(self, name: str) -> list[tuple[AsyncTable, VersionState]]:
-        return await asyncio.to_thread(lambda: self._list_versions(AsyncTable, name))
+        return await run_in_thread(lambda: self._list_versions(AsyncTable, name))
 
     async def drop_version(self, version: AsyncTable) -> None:
-        await asyncio.to_thread(self._drop_version, version)
+        await run_in_thread(lambda: self._drop_version(version))
 
     async def warm_version(self, version: AsyncTable, *, max_rate: float | None = None) -> int:
-        return await asyncio.to_thread(self._warm_version, version, max_rate)
+        return await run_in_thread(lambda: self._warm_version(version, max_rate))
 
-    async def import_batches(self, name: str, batches: Iterable[Any], **options: Any) -> AsyncTable:
-        """Iterates over `batches` in another thread, which stops at its next batch if cancelled."""
-        job = Import(name, batches, **options)
-        try:
-            return self._create_handle(AsyncTable, await asyncio.to_thread(job.run, self._session))
-        finally:
-            job.cancel()
+    @defer_errors
+    def import_batches(
+        self, name: str, batches: Iterable[Any], **options: Any
+    ) -> AsyncResult[AsyncTable]:
+        """Iterates over `batches` in another thread, which stops if the call is cancelled.
+
+        A list is copied, but not its arrays, which must not change until the call has ended.
+        """
+        job = Import(name, list(batches) if isinstance(batches, list) else batches, **options)
+
+        async def run_job() -> AsyncTable:
+            try:
+                info = await run_in_thread(lambda: job.run(self._session))
+                return self._create_handle(AsyncTable, info)
+            finally:
+                job.cancel()
+
+        return run_job()

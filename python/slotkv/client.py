@@ -183,8 +183,12 @@ class Client(ClientBase):
         """Returns the tables in order of name."""
         return self._list_tables(Table)
 
-    def drop_table(self, name: str) -> None:
-        """Returns once no handle works and the rows are deleted. Repeat it after a failure."""
+    def drop_table(self, name: str | Table) -> None:
+        """Returns once no handle works and the rows are deleted. Repeat it after a failure.
+
+        Given a handle, it drops only that table. Given a name that has both an unfinished drop and
+        a new table, it raises ConflictError.
+        """
         self._drop_table(name)
 
     def create_version(

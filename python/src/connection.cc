@@ -8,7 +8,9 @@
 namespace slotkv::python {
 
 void Connection::Connect() {
-  options_.is_interrupted = [this] { return is_closed_ || CheckSignals(); };
+  options_.is_interrupted = [this] {
+    return is_closed_ || Cancellation::IsThreadCancelled() || CheckSignals();
+  };
   std::unique_ptr<Client> client;
   std::vector<std::string> addresses;
   RunWithoutGil([&] {

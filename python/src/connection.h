@@ -9,6 +9,20 @@
 
 namespace slotkv::python {
 
+// Interrupts the blocking calls of one thread, as a signal does those of the main thread.
+class Cancellation {
+ public:
+  void Cancel() { is_cancelled_ = true; }  // Threads: any.
+  // The object must outlive the attachment.
+  void AttachToThread() const { attached = this; }
+  static void DetachFromThread() { attached = nullptr; }
+  static bool IsThreadCancelled() { return attached != nullptr && attached->is_cancelled_; }
+
+ private:
+  static inline thread_local const Cancellation* attached = nullptr;
+  std::atomic<bool> is_cancelled_{false};
+};
+
 // A client and its table handles. Only the process that created it may use it; any may destroy it.
 // Threads: every method requires the GIL.
 class Connection {

@@ -9,6 +9,7 @@
 #include "calls.h"
 #include "changes.h"
 #include "client/core/fork_count.h"
+#include "client/table/table_catalog.h"
 #include "completion_queue.h"
 #include "connection.h"
 #include "gil.h"
@@ -151,6 +152,14 @@ py::tuple GetWithExpiry(Connection& connection, py::handle key, std::optional<do
 }
 
 void DefineConnection(py::module_& module) {
+  py::class_<Cancellation>(module, "Cancellation")
+      .def(py::init())
+      .def("cancel", &Cancellation::Cancel)
+      .def("__enter__", &Cancellation::AttachToThread)
+      .def("__exit__", [](Cancellation&, py::handle, py::handle, py::handle) {
+        Cancellation::DetachFromThread();
+      });
+
   py::class_<Connection>(module, "Connection")
       .def(py::init(&CreateConnection))
       .def("connect", &Connection::Connect)
@@ -173,10 +182,13 @@ void DefineConnection(py::module_& module) {
       .def("drop_table",
            [](Connection& self, const std::string& name) {
              RunWithoutGil([&] {
-               for (const TableInfo& info : DropTable(self.GetClient(), name)) {
-                 ForgetDroppedTable(self.GetClient(), info);
-               }
+               client::ForgetDroppedTables(self.GetClient(), DropTable(self.GetClient(), name));
              });
+           })
+      .def("drop_exact_table",
+           [](Connection& self, const TableInfo& info) {
+             RunWithoutGil(
+                 [&, &table = self.GetTable(info)] { DropTable(self.GetClient(), table); });
            })
       .def("list_tables", [](Connection& self) {
         return ComputeWithoutGil([&] { return ListTables(self.GetClient()); });

@@ -20,6 +20,14 @@
 
 namespace slotkv {
 
+// An optional field at the end of the outermost record. It is absent if no bytes remain.
+template <typename T>
+struct Trailing {
+  bool operator==(const Trailing&) const = default;
+
+  std::optional<T> trailer;
+};
+
 template <typename T>
 void AppendField(std::string& output, const T& value) {
   if constexpr (std::is_unsigned_v<T> || std::is_enum_v<T>) {
@@ -31,6 +39,8 @@ void AppendField(std::string& output, const T& value) {
   } else if constexpr (requires { T::GetFields(value); }) {
     std::apply([&](const auto&... fields) { (AppendField(output, fields), ...); },
                T::GetFields(value));
+  } else if constexpr (requires { value.trailer; }) {
+    if (value.trailer) AppendField(output, *value.trailer);
   } else if constexpr (requires { value.has_value(); }) {
     AppendField(output, value.has_value());
     if (value) AppendField(output, *value);
@@ -56,6 +66,8 @@ void ReadField(ByteReader& reader, T& value) {
     value = reader.ReadString();
   } else if constexpr (requires { T::GetFields(value); }) {
     std::apply([&](auto&... fields) { (ReadField(reader, fields), ...); }, T::GetFields(value));
+  } else if constexpr (requires { value.trailer; }) {
+    if (!reader.IsAtEnd()) ReadField(reader, value.trailer.emplace());
   } else if constexpr (requires { value.has_value(); }) {
     if (reader.ReadVarint(1) != 0) ReadField(reader, value.emplace());
   } else if constexpr (requires { value.index(); }) {

@@ -24,7 +24,7 @@ enum class FrameType : uint8_t {
   // Like kGet. The payload of each kOk is the value and its uint64_t expiry time, or zero.
   kGetWithExpiry = 6,
   kReadCatalog = 7,    // Body: a CatalogQuery.
-  kChangeCatalog = 8,  // Body: a ClientCommand.
+  kChangeCatalog = 8,  // Body: a ChangeRequest.
   kStream = 9,         // Body: `item_count` times a StreamItem.
 
   kHelloReply = 129,    // Body: HelloReply and the cluster's ID.

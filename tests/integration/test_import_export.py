@@ -282,8 +282,11 @@ def test_repeated_drop_keeps_a_new_table_of_that_name(shared_cluster, tmp_path, 
     kill_process_when(start_cli(shared_cluster, "table", "drop", table, "--max-rate=1"),
                       lambda: list_tables(shared_cluster)[table]["state"] == "dropping")
     import_arrays(shared_cluster, tmp_path, table, IDS, ROWS + 1)
-    output = shared_cluster.run_cli("table", "drop", table).stdout.decode()
-    assert f"deleted {len(IDS)} rows" in output and "is kept" in output
+    error = get_error(shared_cluster, "table", "drop", table)
+    assert "is kept" in error
+    earlier_drop = error.split("To finish the earlier drop, drop ")[1].split(". ")[0]
+    output = shared_cluster.run_cli("table", "drop", earlier_drop).stdout.decode()
+    assert f"deleted {len(IDS)} rows" in output
     export_table(shared_cluster, tmp_path, table).assert_contents(IDS, ROWS + 1)
 
 

@@ -49,7 +49,7 @@ def test_drop_succeeds_although_its_last_request_fails(cluster, tmp_path):
             "slotkv", "table", "drop", "items", "--timeout=10", "--seed", proxy.seed)
     assert b"deleted 10 rows" in result.stdout and "Repeat the drop only if" in result.stderr
     import_arrays(cluster, tmp_path, "items", ids, ids)
-    assert b"is kept" in cluster.run_cli("table", "drop", "items").stdout
+    assert "is kept" in get_error(cluster, "table", "drop", "items")
     assert len(read_rows(cluster)) == len(ids)
 
 

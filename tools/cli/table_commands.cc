@@ -17,6 +17,7 @@ struct TableFlags : BulkFlags {
   std::string table;
   bool is_json = false;
   bool drops_all_versions = false;
+  std::optional<std::string> expected_table;
   std::string dtype;
   size_t dimension = 0;
   size_t id_bytes = TableSchema().id_bytes;
@@ -56,41 +57,30 @@ void RunList(const TableFlags& flags) {
   fmt::print("{}", flags.is_json ? result.dump() + "\n" : text);
 }
 
-void DropAndReport(Client& client, const std::string& reference, const TableFlags& flags) {
-  const std::vector<protocol::TableRecord> tables = client::DropTable(
-      client, reference, std::isinf(flags.max_rate) ? 0 : static_cast<uint64_t>(flags.max_rate));
-  uint64_t row_count = 0;
-  for (const protocol::TableRecord& table : tables) row_count += table.deleted_row_count;
-  const bool has_new_table =
-      protocol::ParseTableReference(reference).table_id == 0 &&
-      client::FindServedTable(client::ReadCatalog(client, {.name = reference})) != nullptr;
-  // No request may follow: once the entries are removed, a repetition drops a new table.
-  try {
-    for (const protocol::TableRecord& table : tables) {
-      ForgetDroppedTable(client, client::MakeTableInfo(table));
-    }
-  } catch (const TableError& error) {
-    fmt::print(stderr, "Repeat the drop only if `table list` still shows {} as dropping: {}\n",
-               reference, error.what());
-  }
-  fmt::print("Dropped table {} and deleted {} rows.\n", reference, row_count);
-  if (has_new_table) {
-    fmt::print("A new table {} was created after this drop began, and is kept.\n", reference);
-  }
-}
-
 void RunDrop(const TableFlags& flags) {
-  Client client(flags.MakeClientOptions());
-  if (flags.drops_all_versions) {
-    const auto tables = client::ReadTablesOfName(client, flags.table).tables;
-    size_t dropped_count = 0;
-    for (const protocol::TableRecord& table : tables) {
-      if (table.role == protocol::VersionRole::kPublished) continue;
-      DropAndReport(client, client::FormatReference(table), flags);
-      if (++dropped_count == tables.size()) return;
+  client::DropOptions options{
+      .max_delete_rate = std::isinf(flags.max_rate) ? 0 : static_cast<uint64_t>(flags.max_rate),
+      .drops_all_versions = flags.drops_all_versions};
+  if (flags.expected_table) {
+    const auto [name, table_id] = protocol::ParseTableReference(*flags.expected_table);
+    if (name != flags.table || table_id == 0) {
+      ThrowError("--expected is {:?}; expected {}@VERSION", *flags.expected_table, flags.table);
     }
+    options.expected_id = table_id;
   }
-  DropAndReport(client, flags.table, flags);
+  Client client(flags.MakeClientOptions());
+  const std::vector<protocol::TableRecord> tables = client::DropTable(client, flags.table, options);
+  std::vector<TableInfo> infos;
+  std::ranges::transform(tables, std::back_inserter(infos), client::MakeTableInfo);
+  // No request may follow: once the entries are removed, a repetition by name drops a new table.
+  if (const std::optional<std::string> error = client::ForgetDroppedTables(client, infos)) {
+    fmt::print(stderr, "Repeat the drop only if `table list` still shows {} as dropping: {}\n",
+               flags.table, *error);
+  }
+  for (const protocol::TableRecord& table : tables) {
+    fmt::print("Dropped table {} and deleted {} rows.\n", client::FormatReference(table),
+               table.deleted_row_count);
+  }
 }
 
 void RunCreateVersion(const TableFlags& flags) {
@@ -147,9 +137,12 @@ void AddTableCommands(CLI::App& app) {
   list->callback([flags] { RunList(*flags); });
 
   CLI::App* const drop = table->add_subcommand("drop", "Delete a table and its rows");
-  drop->add_option("name", flags->table, "NAME, or NAME@VERSION for an unpublished version")
+  drop->add_option("name", flags->table,
+                   "NAME, or NAME@VERSION for an unpublished or dropping version")
       ->required();
   drop->add_flag("--all-versions", flags->drops_all_versions, "Also drop its other versions");
+  drop->add_option("--expected", flags->expected_table,
+                   "NAME@VERSION of the published version; never drop a later table of that name");
   flags->AddRateFlags(*drop);
   drop->callback([flags] { RunDrop(*flags); });
 

@@ -131,6 +131,7 @@ void Call::Start(const Batch& batch, std::vector<ItemIndex>& hash_table) {
                         .is_unfinished = true});
     }
   } else if (IsCatalogRequest()) {
+    open_command_count_ = 0;
     items_.assign(1, {.encoded_size = static_cast<uint32_t>(GetCatalogRequest().body.size()),
                       .is_unfinished = true});
   } else {
@@ -219,6 +220,7 @@ char* Call::StoreWrite(char* destination, ItemIndex index, uint64_t time_ms,
 
 void Call::RecordRefusal(ItemIndex index) {
   if (IsWrite()) --write_states_[index].open_attempt_count;
+  if (IsCatalogRequest()) --open_command_count_;
 }
 
 void Call::CloseEarlierAttempts(ItemIndex index) {
@@ -265,8 +267,7 @@ void Call::Finish(ItemIndex index, Status status) {
   --unfinished_count_;
   if (IsCatalogRequest()) {
     const bool may_take_effect = GetFrameType() == protocol::FrameType::kChangeCatalog &&
-                                 (status == Status::kTimeout || status == Status::kCancelled ||
-                                  status == Status::kWrongCluster);
+                                 status != Status::kOk && open_command_count_ > 0;
     GetCatalogRequest().status = may_take_effect ? Status::kUnknownOutcome : status;
     return;
   }

@@ -176,6 +176,8 @@ class Call {
   char* StoreWrite(char* destination, ItemIndex index, uint64_t time_ms, uint64_t clock_offset_ms,
                    RandomSource& random);
 
+  // Call it for each attempt of a catalog request that is sent.
+  void RecordSentCommand() { ++open_command_count_; }
   // Records that the latest attempt of the item never takes effect.
   void RecordRefusal(ItemIndex index);
   // Records that no attempt of the item before the latest one takes effect.
@@ -192,7 +194,8 @@ class Call {
   void FinishWithPage(ItemIndex index, std::string_view payload);
   // Removes the expiry time from the end of `payload` and stores it. Returns false if it has none.
   bool TakeExpiryTime(ItemIndex index, std::string_view& payload);
-  // A write that fails although an attempt may have taken effect gets kUnknownOutcome instead.
+  // A write or a catalog command that fails although an attempt may take effect gets
+  // kUnknownOutcome instead.
   void Finish(ItemIndex index, Status status);
   void FinishRemainingItems(Status status);
   // Erases the result of a finished get, and lists the item in `unrouted_items`.
@@ -235,6 +238,8 @@ class Call {
   std::vector<Item> items_;
   std::vector<WriteState> write_states_;  // Empty for gets.
   size_t unfinished_count_ = 0;
+  uint32_t open_command_count_ =
+      0;  // Attempts of a catalog command that were sent and not refused.
   uint64_t generation_ = 0;
 };
 

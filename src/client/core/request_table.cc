@@ -37,6 +37,7 @@ Request* RequestTable::TakeSendableRequest(Instant now) {
   sent_.splice(sent_.end(), queued_, queued_.begin());
   Request& request = sent_.back();
   request.is_sent = true;
+  if (request.call->IsCatalogRequest()) request.call->RecordSentCommand();
   request.unanswered_count = request.items.size();
   sent_bytes_ += request.max_frame_bytes;
   request.send_time = now;

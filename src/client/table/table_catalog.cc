@@ -6,10 +6,12 @@
 
 #include "client/core/batch_access.h"
 #include "protocol/catalog/table_definition.h"
+#include "protocol/catalog/version_rules.h"
 
 namespace slotkv {
 namespace {
 
+using client::BatchAccess;
 using client::OpenRecord;
 using client::ReadTablesOfName;
 using protocol::CatalogReply;
@@ -18,22 +20,58 @@ using protocol::FrameType;
 using protocol::TableRecord;
 using protocol::TableState;
 
+[[noreturn]] void ThrowRequestError(std::string_view context, Status status) {
+  throw TableError(TableError::Code::kRequestFailed,
+                   fmt::format("{}: {}", context, DescribeStatus(status)), status);
+}
+
+Instant GetDeadline(Client& client, Client::Timeout timeout = {}) {
+  return BatchAccess::GetTime(client) +
+         (timeout ? Duration(std::min<std::chrono::microseconds>(*timeout, std::chrono::years(10)))
+                  : BatchAccess::GetDefaultTimeout(client));
+}
+
 CatalogReply SendRequest(Client& client, FrameType type, std::string body,
                          Client::Timeout timeout = {}) {
   client::CatalogRequest request{type, std::move(body)};
-  client::BatchAccess::Execute(client, {.catalog_request = &request}, timeout);
+  BatchAccess::Execute(client, {.catalog_request = &request}, timeout);
   if (request.status == Status::kOk) return std::move(request.reply);
   const std::string& cause = request.reply.message;
-  throw TableError(
-      TableError::Code::kRequestFailed,
-      fmt::format("cannot {} the table catalog{}: {}",
-                  type == FrameType::kReadCatalog ? "read" : "change",
-                  cause.empty() ? "" : " (" + cause + ")", DescribeStatus(request.status)),
-      request.status);
+  ThrowRequestError(fmt::format("cannot {} the table catalog{}",
+                                type == FrameType::kReadCatalog ? "read" : "change",
+                                cause.empty() ? "" : " (" + cause + ")"),
+                    request.status);
 }
 
-CatalogReply SendCommand(Client& client, const protocol::ClientCommand& command) {
-  return SendRequest(client, FrameType::kChangeCatalog, EncodeRecord(command));
+// Returns the result of `command`. A refusal is final: no attempt has taken effect, or ever will.
+CatalogReply SendCommand(Client& client, const protocol::ClientCommand& command,
+                         uint64_t drop_checksum = 0) {
+  const auto send_request = [&] {
+    const protocol::RequestIdentity identity{
+        .request_id = client.CreateWriteId().nonce,
+        .start_version =
+            client::ReadCatalogPage(client, {.first_table_id = protocol::kMaxTableId + 1}).version,
+        .drop_checksum = drop_checksum};
+    // This follows every query of the call, so no command rests on a state after the interrupt.
+    if (client.IsInterrupted())
+      ThrowRequestError("cannot change the table catalog", Status::kCancelled);
+    return SendRequest(client, FrameType::kChangeCatalog,
+                       EncodeRecord(protocol::ChangeRequest{command, {identity}}));
+  };
+  CatalogReply reply = send_request();
+  if (reply.status != CatalogStatus::kExpired) return reply;
+  // The command is safe to execute again, but a refusal does not tell what the first request did.
+  const Instant deadline = GetDeadline(client);
+  try {
+    while (reply.status == CatalogStatus::kExpired && BatchAccess::GetTime(client) < deadline) {
+      reply = send_request();
+    }
+    if (reply.status == CatalogStatus::kOk) return reply;
+  } catch (const TableError&) {
+    reply.message = "its result has expired, and its repetition has failed";
+  }
+  ThrowRequestError(fmt::format("cannot change the table catalog ({})", reply.message),
+                    Status::kUnknownOutcome);
 }
 
 CatalogReply CheckReply(CatalogReply reply) {
@@ -47,8 +85,10 @@ CatalogReply CheckReply(CatalogReply reply) {
     case CatalogStatus::kLimitExceeded:
       throw TableError(TableError::Code::kInvalidCatalog, reply.message);
     case CatalogStatus::kConflict:
+    case CatalogStatus::kOutdated:
       throw TableError(TableError::Code::kConflict, reply.message);
     case CatalogStatus::kAborted:
+    case CatalogStatus::kExpired:
       throw TableError(TableError::Code::kRequestFailed, reply.message, Status::kTimeout);
     default:
       throw TableError(TableError::Code::kInvalidArgument, reply.message);
@@ -57,11 +97,6 @@ CatalogReply CheckReply(CatalogReply reply) {
 
 [[noreturn]] void ThrowNotFound(std::string_view name) {
   throw TableError(TableError::Code::kNotFound, fmt::format("table \"{}\" does not exist", name));
-}
-
-// Zero selects the tables that are published, or were so at their drop.
-bool IsSelected(const TableRecord& table, protocol::TableId table_id) {
-  return table_id == 0 ? table.role == protocol::VersionRole::kPublished : table.id == table_id;
 }
 
 Table CheckSchema(Table table, const TableSchema& schema) {
@@ -94,36 +129,74 @@ Status ProbeSlots(Client& client, protocol::TableId table_id, uint8_t sample_ind
   return Status::kOk;
 }
 
-// Drops `table`, and returns its record once the nodes have deleted the rows. That has no time
+// Returns false if the tables no longer have `drop_checksum`.
+bool SendDrop(Client& client, const TableRecord& table, uint64_t max_delete_rate,
+              uint64_t drop_checksum = 0) {
+  const protocol::DropTable command{table.id, max_delete_rate};
+  CatalogReply reply =
+      table.role != protocol::VersionRole::kPublished
+          ? SendCommand(client, protocol::DropVersion{command, table.switch_version}, drop_checksum)
+          : SendCommand(client, command, drop_checksum);
+  if (reply.status == CatalogStatus::kOutdated) return false;
+  if (reply.status != CatalogStatus::kNotFound) CheckReply(std::move(reply));
+  return true;
+}
+
+// Returns once `table` is no longer served. Each request is bound to the state that was last read.
+void BeginDrop(Client& client, const TableRecord& table, uint64_t max_delete_rate) {
+  const Instant deadline = GetDeadline(client);
+  do {
+    const std::vector<TableRecord> tables = ReadTablesOfName(client, table.definition.name).tables;
+    const auto record = std::ranges::find(tables, table.id, &TableRecord::id);
+    if (record == tables.end()) return;
+    std::vector<const TableRecord*> versions;
+    versions.reserve(tables.size());
+    for (const TableRecord& version : tables) versions.push_back(&version);
+    if (SendDrop(client, table, max_delete_rate,
+                 protocol::ComputeDropChecksum(*record, versions))) {
+      return;
+    }
+  } while (BatchAccess::GetTime(client) < deadline);
+  throw TableError(
+      TableError::Code::kConflict,
+      fmt::format("the versions of table \"{}\" keep changing", table.definition.name));
+}
+
+// Returns the record of the dropped `table` once the nodes have deleted its rows. That has no time
 // limit, so this throws if a slot or etcd, which the nodes need, is unavailable for the timeout.
-TableRecord DropAndWait(Client& client, const TableRecord& table, uint64_t max_delete_rate) {
+TableRecord AwaitDeletion(Client& client, TableRecord table, uint64_t max_delete_rate) {
   constexpr std::chrono::milliseconds kPollInterval(50);
   constexpr size_t kPollCountPerProbe = 20;
   constexpr size_t kPollCountPerCommand = 200;
-  for (size_t poll_count = 0;; ++poll_count) {
-    if (poll_count % kPollCountPerCommand == 0) {
-      const protocol::DropTable command{table.id, max_delete_rate};
-      CatalogReply reply =
-          table.role == protocol::VersionRole::kPublished
-              ? SendCommand(client, command)
-              : SendCommand(client, protocol::DropVersion{command, table.switch_version});
-      if (reply.status != CatalogStatus::kNotFound) CheckReply(std::move(reply));
-    }
+  table.state = TableState::kDropped;
+  for (size_t poll_count = 1;; ++poll_count) {
     const std::vector<TableRecord> tables = ReadTablesOfName(client, table.definition.name).tables;
     const auto record = std::ranges::find(tables, table.id, &TableRecord::id);
     if (record == tables.end()) return table;  // A concurrent drop has finished.
     if (record->state == TableState::kDropped) return *record;
-    client::BatchAccess::SleepUntil(client, client::BatchAccess::GetTime(client) + kPollInterval);
+    BatchAccess::SleepUntil(client, BatchAccess::GetTime(client) + kPollInterval);
     Status status = client.IsInterrupted() ? Status::kCancelled : Status::kOk;
-    if (status == Status::kOk && (poll_count + 1) % kPollCountPerProbe == 0) {
+    if (status == Status::kOk && poll_count % kPollCountPerProbe == 0) {
       status = ProbeSlots(client, table.id, static_cast<uint8_t>(poll_count / kPollCountPerProbe));
     }
-    if (status == Status::kOk) continue;
+    if (status != Status::kOk) ThrowRequestError("cannot read a sample of the slots", status);
+    if (poll_count % kPollCountPerCommand == 0) {
+      SendDrop(client, *record, max_delete_rate);
+    }
+  }
+}
+
+TableRecord DropAndWait(Client& client, const TableRecord& table, uint64_t max_delete_rate) {
+  BeginDrop(client, table, max_delete_rate);
+  try {
+    return AwaitDeletion(client, table, max_delete_rate);
+  } catch (const TableError& error) {
+    // Any other status would claim that the call had no effect.
     throw TableError(TableError::Code::kRequestFailed,
                      fmt::format("table \"{}\" is dropped, but the wait for the deletion of its "
                                  "rows failed: {}",
-                                 table.definition.name, DescribeStatus(status)),
-                     status);
+                                 table.definition.name, error.what()),
+                     Status::kUnknownOutcome);
   }
 }
 
@@ -131,14 +204,21 @@ TableRecord DropAndWait(Client& client, const TableRecord& table, uint64_t max_d
 
 CatalogReply client::ReadCatalog(Client& client, const protocol::CatalogQuery& query,
                                  Client::Timeout timeout) {
+  const Instant deadline = GetDeadline(client, timeout);
   CatalogReply reply = ReadCatalogPage(client, query, timeout);
   while (reply.next_table_id != 0) {
-    CatalogReply page = ReadCatalogPage(client, {query.name, reply.next_table_id}, timeout);
+    const protocol::CatalogQuery page_query{.name = query.name,
+                                            .first_table_id = reply.next_table_id,
+                                            .first_page = {{{reply.version, reply.last_table_id}}}};
+    CatalogReply page =
+        SendRequest(client, FrameType::kReadCatalog, EncodeRecord(page_query), timeout);
+    if (page.status == CatalogStatus::kExpired && BatchAccess::GetTime(client) < deadline) {
+      reply = ReadCatalogPage(client, query, timeout);
+      continue;
+    }
+    page = CheckReply(std::move(page));
     std::ranges::move(page.tables, std::back_inserter(reply.tables));
     reply.next_table_id = page.next_table_id;
-    if (page.switch_version != reply.switch_version) {
-      reply = ReadCatalogPage(client, query, timeout);
-    }
   }
   return reply;
 }
@@ -159,9 +239,15 @@ CatalogReply client::ChangeCatalog(Client& client, const protocol::ClientCommand
 
 const TableRecord* client::FindServedTable(const CatalogReply& reply, protocol::TableId table_id) {
   const auto table = std::ranges::find_if(reply.tables, [&](const TableRecord& record) {
-    return record.IsServed() && IsSelected(record, table_id);
+    return table_id == 0 ? record.IsPublished() : record.IsServed() && record.id == table_id;
   });
   return table == reply.tables.end() ? nullptr : &*table;
+}
+
+const TableInfo& client::GetCheckedInfo(Client& client, const Table& table) {
+  if (table.GetClient().GetClusterId() == client.GetClusterId()) return table.GetInfo();
+  throw TableError(TableError::Code::kInvalidArgument,
+                   fmt::format("table \"{}\" is of another cluster", table.GetInfo().schema.name));
 }
 
 Table client::OpenRecord(Client& client, std::string_view name, const TableRecord* table) {
@@ -174,23 +260,24 @@ Table client::OpenRecord(Client& client, std::string_view name, const TableRecor
 }
 
 std::vector<TableRecord> client::DropTable(Client& client, std::string_view reference,
-                                           uint64_t max_delete_rate) {
+                                           const DropOptions& options) {
   const protocol::TableReference target = protocol::ParseTableReference(reference);
-  std::vector<TableRecord> tables = ReadTablesOfName(client, target.name).tables;
-  std::erase_if(tables,
-                [&](const TableRecord& table) { return !IsSelected(table, target.table_id); });
-  if (tables.empty()) ThrowNotFound(reference);
-  if (target.table_id != 0 && tables.front().IsPublished()) {
-    throw TableError(TableError::Code::kConflict,
-                     fmt::format("{} is published; publish another version first", reference));
-  }
-  // An earlier drop is unfinished, so a served table was created after that drop began.
-  if (tables.size() > 1) std::erase_if(tables, std::mem_fn(&TableRecord::IsServed));
+  std::vector<TableRecord> tables =
+      SelectDroppedTables(ReadTablesOfName(client, target.name).tables, reference, options);
   for (TableRecord& table : tables) {
-    table.state = TableState::kDropped;
-    table = DropAndWait(client, table, max_delete_rate);
+    table = DropAndWait(client, table, options.max_delete_rate);
   }
   return tables;
+}
+
+std::optional<std::string> client::ForgetDroppedTables(Client& client,
+                                                       std::span<const TableInfo> tables) {
+  try {
+    for (const TableInfo& info : tables) ForgetDroppedTable(client, info);
+  } catch (const TableError& error) {
+    return error.what();
+  }
+  return std::nullopt;
 }
 
 Table OpenTable(Client& client, std::string_view name) {
@@ -238,9 +325,20 @@ std::vector<TableInfo> client::ListAllTables(Client& client) {
 
 std::vector<TableInfo> DropTable(Client& client, std::string_view name) {
   std::vector<TableInfo> tables;
-  std::ranges::transform(client::DropTable(client, name, /*max_delete_rate=*/0),
-                         std::back_inserter(tables), client::MakeTableInfo);
+  std::ranges::transform(client::DropTable(client, name, {}), std::back_inserter(tables),
+                         client::MakeTableInfo);
   return tables;
+}
+
+void DropTable(Client& client, const Table& table) {
+  const TableInfo& info = client::GetCheckedInfo(client, table);
+  try {
+    client::DropTable(client, info.schema.name, {.expected_id = info.table_id});
+  } catch (const TableError& error) {
+    if (error.GetCode() != TableError::Code::kNotFound) throw;
+    return;  // An earlier call has finished the drop.
+  }
+  client::ForgetDroppedTables(client, {&info, 1});
 }
 
 void ForgetDroppedTable(Client& client, const TableInfo& info) {

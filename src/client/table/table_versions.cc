@@ -11,16 +11,10 @@
 namespace slotkv {
 namespace {
 
+using client::GetCheckedInfo;
 using protocol::CatalogReply;
 using protocol::TableRecord;
 using Code = TableError::Code;
-
-// Another cluster may have a table with the same ID, as after a restore.
-const TableInfo& GetCheckedInfo(Client& client, const Table& table) {
-  if (table.GetClient().GetClusterId() == client.GetClusterId()) return table.GetInfo();
-  throw TableError(Code::kInvalidArgument,
-                   fmt::format("table \"{}\" is of another cluster", table.GetInfo().schema.name));
-}
 
 CatalogReply ReadPublishedTables(Client& client, std::span<const std::string> names) {
   if (names.empty() || names.size() > protocol::kMaxPageTableCount) {
@@ -127,9 +121,8 @@ std::vector<TableInfo> ListVersions(Client& client, std::string_view name) {
 
 void DropVersion(Client& client, const Table& version) {
   const TableInfo& info = GetCheckedInfo(client, version);
-  client::DropTable(client, fmt::format("{}@{}", info.schema.name, info.table_id),
-                    /*max_delete_rate=*/0);
-  ForgetDroppedTable(client, info);
+  client::DropTable(client, fmt::format("{}@{}", info.schema.name, info.table_id), {});
+  client::ForgetDroppedTables(client, {&info, 1});
 }
 
 uint64_t WarmVersion(Client& client, const Table& version, double max_rate) {

@@ -60,7 +60,7 @@ void CatalogCoordinator::Update() {
 }
 
 void CatalogCoordinator::HandleRequest(const CommandRequest& request) {
-  std::string bytes = EncodeRecord(protocol::LoggedCommand{request.request_id, request.command});
+  std::string bytes = EncodeRecord(protocol::LoggedCommand{.command = request.attempt});
   if (!IsController() || std::ranges::count(context_.GetHead().batch.commands, bytes) > 0) return;
   const Instant expiry = context_.loop.GetTime() + kCommandLifetime;
   size_t queued_bytes = 0;
@@ -120,12 +120,20 @@ std::optional<CatalogHead> CatalogCoordinator::PlanHead() const {
   if (!context_.replica.IsCurrent()) return std::nullopt;
   CatalogHead head = context_.GetHead();
   if (!std::exchange(head.is_confirmed, true)) return head;
-  if (!MayReplaceBatch()) return std::nullopt;
-
   const protocol::CatalogStamp stamp = head.GetStamp();
+  std::vector<std::string> commands;
+  if (MayReplaceBatch()) {
+    commands = CollectCommands();
+  } else if (std::optional<std::string> abort = FindDueAbort();
+             abort && progress_.IsStoredRedundantly(*context_.map, stamp.version)) {
+    commands = {*std::move(abort)};  // A freeze must end also while most voters are down.
+  } else {
+    return std::nullopt;
+  }
+
   const bool had_commands = !std::exchange(head.batch, {stamp, stamp}).commands.empty();
   head.base_last_table_id = context_.replica.GetCatalog().GetLastTableId();
-  if (std::vector<std::string> commands = CollectCommands(); !commands.empty()) {
+  if (!commands.empty()) {
     head.batch = protocol::MakeBatch(stamp, stamp.version, std::move(commands));
     head.is_confirmed = false;
     return head;
@@ -148,6 +156,16 @@ bool CatalogCoordinator::MayReplaceBatch() const {
           context_.loop.GetTime() >= head_time_ + kMaxInstallationDelay);
 }
 
+std::optional<std::string> CatalogCoordinator::FindDueAbort() const {
+  const auto& publications = context_.replica.GetCatalog().GetPendingPublications();
+  if (publications.empty() || publications.front().freeze_version > timed_freeze_version_ ||
+      context_.loop.GetTime() < freeze_deadline_) {
+    return std::nullopt;
+  }
+  return EncodeRecord(protocol::LoggedCommand{
+      .command = protocol::AbortPublications{publications.back().freeze_version}});
+}
+
 std::vector<std::string> CatalogCoordinator::CollectCommands() const {
   std::vector<std::string> commands;
   size_t total_bytes = 0;
@@ -163,12 +181,7 @@ std::vector<std::string> CatalogCoordinator::CollectCommands() const {
       add_command(EncodeRecord(protocol::LoggedCommand{.command = *std::move(command)}));
     }
   }
-  const auto& publications = context_.replica.GetCatalog().GetPendingPublications();
-  if (!publications.empty() && publications.front().freeze_version <= timed_freeze_version_ &&
-      context_.loop.GetTime() >= freeze_deadline_) {
-    add_command(EncodeRecord(protocol::LoggedCommand{
-        .command = protocol::AbortPublications{publications.back().freeze_version}}));
-  }
+  if (const std::optional<std::string> abort = FindDueAbort()) add_command(*abort);
   std::ranges::for_each(commands_, add_command, &QueuedCommand::bytes);
   return commands;
 }

@@ -35,6 +35,8 @@ class CatalogCoordinator {
   // Returns the head that should replace the current one now, if any.
   std::optional<protocol::CatalogHead> PlanHead() const;
   bool MayReplaceBatch() const;
+  // Returns the command that ends the pending publications, once they have taken too long.
+  std::optional<std::string> FindDueAbort() const;
   std::vector<std::string> CollectCommands() const;
   void RequestProgress();
 

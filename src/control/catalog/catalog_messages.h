@@ -9,10 +9,9 @@ namespace slotkv::control {
 
 // To the controller. It is repeated until the sender has executed the command.
 struct CommandRequest {
-  static auto GetFields(auto& self) { return std::tie(self.request_id, self.command); }
+  static auto GetFields(auto& self) { return std::tie(self.attempt); }
 
-  uint64_t request_id = 0;
-  protocol::ClientCommand command;
+  protocol::IdentifiedCommand attempt;
 };
 
 // From the controller. The answer is a NodeProgress.

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/instrumentation.h"
-#include "protocol/catalog/version_rules.h"
 
 namespace slotkv::control {
 namespace {
@@ -23,12 +22,18 @@ void CatalogRequests::StartRequest(protocol::CatalogRequest body, ReplyCallback 
   if (context_.map == nullptr) {
     return on_done({CatalogStatus::kUnavailable, "the node has not joined its cluster yet"});
   }
-  const uint64_t request_id = context_.loop.GetRandom() | 1;
-  const bool is_query = std::holds_alternative<CatalogQuery>(body);
-  requests_[request_id] = {.body = std::move(body),
-                           .on_done = std::move(on_done),
-                           .deadline = context_.loop.GetTime() + kTimeout,
-                           .is_synchronized = SLOTKV_PLANTED_BUG("read_stale_catalog")};
+  const auto* const change = std::get_if<protocol::ChangeRequest>(&body);
+  const bool is_query = change == nullptr;
+  const auto identity = is_query ? std::nullopt : change->identity.trailer;
+  if (identity && identity->request_id == 0) {
+    return on_done({CatalogStatus::kInvalidArgument, "request_id must not be 0"});
+  }
+  const uint64_t request_id = identity ? identity->request_id : context_.loop.GetRandom() | 1;
+  requests_.emplace(request_id, Request{.body = std::move(body),
+                                        .on_done = std::move(on_done),
+                                        .deadline = context_.loop.GetTime() + kTimeout,
+                                        .is_synchronized = SLOTKV_PLANTED_BUG("read_stale_catalog"),
+                                        .identity = identity});
   timer_->Start(Duration::zero());
   if (!is_query) return;
   context_.host.SynchronizeMap([this, request_id](const absl::Status& status) {
@@ -40,9 +45,11 @@ void CatalogRequests::StartRequest(protocol::CatalogRequest body, ReplyCallback 
   });
 }
 
-void CatalogRequests::RecordResult(uint64_t request_id, protocol::CommandResult result) {
-  const auto entry = requests_.find(request_id);
-  if (entry != requests_.end() && !entry->second.result) entry->second.result = std::move(result);
+// The log of requests may lose a result before Update() can find it there.
+void CatalogRequests::RecordResult(uint64_t request_id, const protocol::CommandResult& result) {
+  for (auto [entry, end] = requests_.equal_range(request_id); entry != end; ++entry) {
+    if (!entry->second.result) entry->second.result = result;
+  }
 }
 
 void CatalogRequests::Update() {
@@ -56,36 +63,51 @@ void CatalogRequests::Update() {
 
 std::optional<CatalogReply> CatalogRequests::AdvanceRequest(uint64_t request_id,
                                                             Request& request) const {
-  const protocol::Catalog& catalog = context_.replica.GetCatalog();
-  const auto* const query = std::get_if<CatalogQuery>(&request.body);
-  if (query != nullptr && request.is_synchronized && context_.IsCatalogUsable()) {
-    CatalogReply reply = protocol::ExecuteQuery(*query, catalog);
-    const auto awaits_barrier = [&](const protocol::TableRecord& table) {
-      return table.IsPublished() && protocol::FindLastDropVersion(table.definition.name, catalog) >
-                                        catalog.GetBarrierVersion();
-    };
-    const bool is_listing = query->name.empty() && query->published_name_hashes.empty();
-    if (is_listing || std::ranges::none_of(reply.tables, awaits_barrier)) return reply;
+  std::optional<CatalogReply> reply;
+  if (const auto* const query = std::get_if<CatalogQuery>(&request.body)) {
+    if (request.is_synchronized && context_.IsCatalogUsable()) reply = AnswerQuery(*query);
+  } else {
+    reply = AdvanceCommand(request_id, request);
   }
-  const auto* const publish =
-      std::get_if<protocol::Publish>(std::get_if<protocol::ClientCommand>(&request.body));
-  if (publish != nullptr && request.result && request.result->reply.status == CatalogStatus::kOk) {
-    if (auto reply = protocol::FindPublicationReply(*publish, catalog)) return reply;
-  } else if (request.result &&
-             (catalog.GetBarrierVersion() >= request.result->awaited_barrier_version ||
-              SLOTKV_PLANTED_BUG("reply_before_barrier"))) {
-    return request.result->reply;
+  if (reply || context_.loop.GetTime() < request.deadline) return reply;
+  return CatalogReply{CatalogStatus::kUnavailable, std::string(DescribeDelay(request))};
+}
+
+std::optional<CatalogReply> CatalogRequests::AnswerQuery(const CatalogQuery& query) const {
+  const protocol::Catalog& catalog = context_.replica.GetCatalog();
+  CatalogReply reply = protocol::ExecuteQuery(query, catalog);
+  const auto awaits_barrier = [&](const protocol::TableRecord& table) {
+    return table.IsPublished() && protocol::FindLastDropVersion(table.definition.name, catalog) >
+                                      catalog.GetBarrierVersion();
+  };
+  const bool is_listing = query.name.empty() && query.published_name_hashes.empty();
+  if (is_listing || std::ranges::none_of(reply.tables, awaits_barrier)) return reply;
+  return std::nullopt;
+}
+
+std::optional<CatalogReply> CatalogRequests::AdvanceCommand(uint64_t request_id,
+                                                            Request& request) const {
+  if (!context_.IsCatalogUsable()) return std::nullopt;
+  const protocol::Catalog& catalog = context_.replica.GetCatalog();
+  const auto& change = std::get<protocol::ChangeRequest>(request.body);
+  if (!request.identity) request.identity = {request_id, catalog.GetVersion()};
+  std::optional<protocol::CommandResult>& result = request.result;
+  if (!result || result->freeze_version != 0) {
+    result = catalog.GetRequests().FindResult(*request.identity);
+  }
+  if (result) {
+    if (result->reply.status == CatalogStatus::kExpired && !change.identity.trailer) {
+      result->reply.status = CatalogStatus::kUnavailable;
+    }
+    const bool is_due = catalog.GetBarrierVersion() >= result->awaited_barrier_version ||
+                        SLOTKV_PLANTED_BUG("reply_before_barrier");
+    return is_due && result->freeze_version == 0 ? std::optional(result->reply) : std::nullopt;
   }
   const Instant now = context_.loop.GetTime();
-  if (now >= request.deadline) {
-    return CatalogReply{CatalogStatus::kUnavailable, std::string(DescribeDelay(request))};
-  }
   const NodeId controller = context_.map->controller.node;
-  if (query == nullptr && !request.result && controller != kNoNode &&
-      now >= request.next_send_time) {
+  if (controller != kNoNode && now >= request.next_send_time && now < request.deadline) {
     request.next_send_time = now + kResendInterval;
-    context_.host.SendMessage(
-        controller, CommandRequest{request_id, std::get<protocol::ClientCommand>(request.body)});
+    context_.host.SendMessage(controller, CommandRequest{{*request.identity, change.command}});
   }
   return std::nullopt;
 }

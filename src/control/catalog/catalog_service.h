@@ -32,7 +32,7 @@ class CatalogService final : private CatalogReplica::Listener {
 
  private:
   void OnCommandExecuted(uint64_t request_id, protocol::CommandResult result) override {
-    requests_.RecordResult(request_id, std::move(result));
+    requests_.RecordResult(request_id, result);
   }
   void OnFileChanged() override;
 

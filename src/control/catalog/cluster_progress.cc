@@ -35,6 +35,12 @@ bool ClusterProgress::IsStoredByMajority(const SlotMap& map, CatalogVersion vers
   return 2 * holder_count > voter_count;
 }
 
+bool ClusterProgress::IsStoredRedundantly(const SlotMap& map, CatalogVersion version) const {
+  return std::ranges::count_if(map.nodes, [&](const auto& entry) {
+           return GetProgress(map.GetCurrentMember(entry.first)).stored_version >= version;
+         }) >= 2;
+}
+
 bool ClusterProgress::IsInstalledOnLiveNodes(const SlotMap& map, CatalogVersion version) const {
   return std::ranges::all_of(map.nodes, [&](const auto& entry) {
     const Member member = map.GetCurrentMember(entry.first);

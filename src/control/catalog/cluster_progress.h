@@ -14,6 +14,8 @@ class ClusterProgress {
 
   // Returns whether more than half of the nodes with a vote have `version` in their files.
   bool IsStoredByMajority(const protocol::SlotMap& map, protocol::CatalogVersion version) const;
+  // Returns whether the loss of any one node leaves a file with `version`.
+  bool IsStoredRedundantly(const protocol::SlotMap& map, protocol::CatalogVersion version) const;
   bool IsInstalledOnLiveNodes(const protocol::SlotMap& map, protocol::CatalogVersion version) const;
   // Returns the command that completes the task, if it is finished in every slot.
   std::optional<protocol::CatalogCommand> FindCompletion(const protocol::SlotMap& map,

@@ -48,7 +48,7 @@ Decision Authorizer::AuthorizeFrame(const protocol::FrameHeader& header,
     if (const auto* const query = std::get_if<protocol::CatalogQuery>(&request)) {
       return query->name.empty() ? kAllow : AuthorizeName(query->name, kRead);
     }
-    return AuthorizeCatalogCommand(std::get<protocol::ClientCommand>(request));
+    return AuthorizeCatalogCommand(std::get<protocol::ChangeRequest>(request).command);
   }
   // A get without items is a probe of the node's clock.
   if (header.item_count == 0) {

@@ -20,15 +20,18 @@ size_t EstimateMemoryBytes(const protocol::CatalogRequest& request, size_t body_
 bool CatalogPath::StartRequest(RequestContext& context, const protocol::FrameHeader& header,
                                std::string_view body,
                                std::shared_ptr<const NamedCredential> credential) {
-  if (operation_count_ == kMaxOperationCount || !context.GetBudget().CanHoldOperation()) {
+  const bool is_query = header.type == protocol::FrameType::kReadCatalog;
+  if (GetOperationCount(is_query) == kMaxOperationCount ||
+      !context.GetBudget().CanHoldOperation()) {
     return false;
   }
   std::optional<protocol::CatalogRequest> request =
       protocol::DecodeCatalogRequest(header.type, body);
   SLOTKV_CHECK(request.has_value(), "the body of frame {} was not checked", header.tag);
-  ++operation_count_;
+  ++GetOperationCount(is_query);
   CatalogOperation& operation = pool_.Acquire(OperationType::kCatalog, context);
   operation.tag = header.tag;
+  operation.is_query = is_query;
   if (credential != nullptr) operation.request = *request;
   operation.credential = std::move(credential);
   context.AddOperation();

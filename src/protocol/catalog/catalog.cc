@@ -12,14 +12,21 @@ std::optional<Catalog> Catalog::Decode(std::string_view snapshot) {
   ByteReader reader(snapshot);
   Catalog catalog;
   ReadField(reader, catalog.state_);
-  while (!reader.IsAtEnd()) {
+  while (!reader.IsAtEnd() && reader.GetRemainder().front() != '\0') {
     TableRecord table;
     ReadField(reader, table);
-    if (table.id > catalog.GetLastTableId() || catalog.tables_.contains(table.id)) {
+    if (table.id == 0 || table.id > catalog.GetLastTableId() ||
+        catalog.tables_.contains(table.id)) {
       return std::nullopt;
     }
     catalog.AddTable(std::move(table));
   }
+  if (!reader.IsAtEnd()) {
+    reader.ReadBytes(1);
+    ReadField(reader, catalog.extension_);
+    if (!reader.IsAtEnd() || !catalog.GetRequests().BuildIndex()) return std::nullopt;
+  }
+  catalog.history_.Reset(catalog.GetVersion());
   for (const PendingPublication& publication : catalog.GetPendingPublications()) {
     for (const auto& [table_id, replaced_id] : publication.changes) {
       if (!catalog.tables_.contains(table_id) ||
@@ -35,11 +42,23 @@ std::optional<Catalog> Catalog::Decode(std::string_view snapshot) {
 std::string Catalog::Encode() const {
   std::string snapshot = EncodeRecord(state_);
   for (const auto& [table_id, table] : tables_) AppendField(snapshot, table);
+  snapshot += '\0';  // No table has the ID zero.
+  AppendField(snapshot, extension_);
   return snapshot;
 }
 
 void Catalog::RecordBarrier(CatalogVersion version) {
   state_.barrier_version = std::max(state_.barrier_version, version);
+}
+
+CatalogVersion Catalog::GetBarrierTarget() const {
+  return extension_.barrier_target > state_.barrier_version ? extension_.barrier_target
+                                                            : state_.revocation_version;
+}
+
+void Catalog::PinBarrierTarget() {
+  // Without a request, the batch may be one of 0.4.0.
+  if (!GetRequests().IsEmpty()) extension_.barrier_target = GetBarrierTarget();
 }
 
 const TableRecord* Catalog::FindTable(TableId table_id) const {
@@ -91,14 +110,20 @@ const TableRecord& Catalog::AddTable(TableRecord table) {
   return tables_.emplace(table_id, std::move(table)).first->second;
 }
 
-void Catalog::MarkTableLive(TableId table_id) {
+TableRecord& Catalog::EditTable(TableId table_id) {
   TableRecord& table = tables_.at(table_id);
+  history_.RecordChange(state_.version, table);
+  return table;
+}
+
+void Catalog::MarkTableLive(TableId table_id) {
+  TableRecord& table = EditTable(table_id);
   table.state = TableState::kLive;
   table.restore_id = 0;
 }
 
 void Catalog::MarkTableDropping(TableId table_id) {
-  TableRecord& table = tables_.at(table_id);
+  TableRecord& table = EditTable(table_id);
   table.state = TableState::kDropping;
   // A restore fails without this table, and must not go on to write its other keys.
   const auto writes_table = [&, restore_id =
@@ -115,20 +140,20 @@ void Catalog::MarkTableDropping(TableId table_id) {
 }
 
 void Catalog::MarkTableDropped(TableId table_id, uint64_t deleted_row_count) {
-  TableRecord& table = tables_.at(table_id);
+  TableRecord& table = EditTable(table_id);
   table.state = TableState::kDropped;
   table.deleted_row_count = deleted_row_count;
   dropping_table_ids_.erase(table_id);
 }
 
 void Catalog::RemoveTable(TableId table_id) {
-  name_index_.erase({ComputeChecksum(tables_.at(table_id).definition.name), table_id});
+  name_index_.erase({ComputeChecksum(EditTable(table_id).definition.name), table_id});
   tables_.erase(table_id);
   state_.last_forgotten_table_id = std::max(state_.last_forgotten_table_id, table_id);
 }
 
 void Catalog::SetMaxDeleteRate(TableId table_id, uint64_t max_delete_rate) {
-  tables_.at(table_id).max_delete_rate = max_delete_rate;
+  EditTable(table_id).max_delete_rate = max_delete_rate;
 }
 
 void Catalog::AddPublication(std::vector<VersionChange> changes) {
@@ -136,17 +161,20 @@ void Catalog::AddPublication(std::vector<VersionChange> changes) {
   state_.revocation_version = state_.version;
 }
 
-void Catalog::EndFirstPublication(bool should_switch) {
+void Catalog::EndFirstPublication(const std::optional<CommandResult>& refusal) {
   const PendingPublication publication = std::move(state_.publications.front());
   state_.publications.erase(state_.publications.begin());
-  if (!should_switch) return;
+  GetRequests().EndPublication(
+      publication.freeze_version,
+      refusal.value_or(CommandResult{.awaited_barrier_version = state_.version}));
+  if (refusal) return;
   state_.switch_version = state_.revocation_version = state_.version;
   for (const auto& [table_id, replaced_id] : publication.changes) {
-    TableRecord& table = tables_.at(table_id);
+    TableRecord& table = EditTable(table_id);
     table.role = VersionRole::kPublished;
     table.switch_version = state_.version;
     if (replaced_id == 0 || replaced_id == table_id) continue;
-    tables_.at(replaced_id).role = VersionRole::kReplaced;
+    EditTable(replaced_id).role = VersionRole::kReplaced;
     for (const JobRecord& job : std::vector(state_.jobs)) {
       if (job.table_id == replaced_id) EndJob(job.token, /*is_finished=*/false);
     }
@@ -154,7 +182,7 @@ void Catalog::EndFirstPublication(bool should_switch) {
 }
 
 void Catalog::AbortFirstPublication() {
-  EndFirstPublication(/*should_switch=*/false);
+  EndFirstPublication(CommandResult::Refuse(CatalogStatus::kAborted, std::string(kAbortMessage)));
   state_.abort_version = state_.version;
 }
 
@@ -192,6 +220,8 @@ void Catalog::EndJob(WriterToken token, bool is_finished) {
 void Catalog::RecordLostCommands(TableId last_table_id) {
   while (!state_.jobs.empty()) EndJob(state_.jobs.front().token, /*is_finished=*/false);
   RaiseLastTableId(last_table_id);
+  GetRequests().RecordLostResults(state_.version);
+  history_.Reset(state_.version);
   state_.last_forgotten_table_id = state_.last_table_id;
   state_.forgotten_job_version = state_.revocation_version = state_.version;
 }

@@ -5,19 +5,10 @@
 #include <absl/container/btree_set.h>
 
 #include "protocol/catalog/catalog_records.h"
+#include "protocol/catalog/request_log.h"
+#include "protocol/catalog/table_history.h"
 
 namespace slotkv::protocol {
-
-// The outcome of one command.
-struct CommandResult {
-  static CommandResult Refuse(CatalogStatus status, std::string message) {
-    return {{.status = status, .message = std::move(message)}};
-  }
-
-  CatalogReply reply;
-  // If not zero, the reply waits until Catalog::GetBarrierVersion() has reached this version.
-  CatalogVersion awaited_barrier_version = 0;
-};
 
 // A *revocation* is a change after which nodes refuse writes that they admitted before: the drop of
 // a table, the end of a job, or a step of a publication. A *barrier* for a version has completed
@@ -28,6 +19,8 @@ struct CommandResult {
 class Catalog {
  public:
   static constexpr size_t kMaxEndedJobCount = 1024;
+  static constexpr std::string_view kAbortMessage =
+      "nothing was published, because a slot or a voter is unavailable";
 
   // Returns nullopt if `snapshot` is malformed.
   static std::optional<Catalog> Decode(std::string_view snapshot);
@@ -39,6 +32,11 @@ class Catalog {
   CatalogVersion GetRevocationVersion() const { return state_.revocation_version; }  // The latest.
   CatalogVersion GetBarrierVersion() const { return state_.barrier_version; }
   void RecordBarrier(CatalogVersion version);
+  // Returns the version of the barrier that is in progress, if that exceeds GetBarrierVersion().
+  CatalogVersion GetBarrierTarget() const;
+  // Call it after each batch. Later revocations then wait for the next barrier, and do not restart
+  // the one that is in progress.
+  void PinBarrierTarget();
 
   const absl::btree_map<TableId, TableRecord>& GetTables() const { return tables_; }
   const TableRecord* FindTable(TableId table_id) const;
@@ -70,7 +68,8 @@ class Catalog {
   }
   void AddPublication(std::vector<VersionChange> changes);
   // Each requires a pending publication.
-  void EndFirstPublication(bool should_switch);
+  void EndFirstPublication(
+      const std::optional<CommandResult>& refusal);  // nullopt switches the names.
   void AbortFirstPublication();
   CatalogVersion GetSwitchVersion() const { return state_.switch_version; }  // The latest.
   CatalogVersion GetAbortVersion() const { return state_.abort_version; }    // The latest.
@@ -90,7 +89,14 @@ class Catalog {
   // to `last_table_id`: ends every job, and treats the unknown tables and jobs as forgotten.
   void RecordLostCommands(TableId last_table_id);
 
-  bool operator==(const Catalog&) const = default;
+  const RequestLog& GetRequests() const { return extension_.requests; }
+  RequestLog& GetRequests() { return extension_.requests; }
+  const TableHistory& GetHistory() const { return history_; }
+
+  // Compares the replicated state, which excludes GetHistory().
+  bool operator==(const Catalog& other) const {
+    return state_ == other.state_ && extension_ == other.extension_ && tables_ == other.tables_;
+  }
 
  private:
   struct State {
@@ -115,7 +121,22 @@ class Catalog {
     CatalogVersion abort_version = 0;
   };
 
+  // Follows the tables and a zero byte. Snapshots of 0.4.0 lack it, so the commands of that release
+  // must leave it at its default.
+  struct Extension {
+    static auto GetFields(auto& self) { return std::tie(self.requests, self.barrier_target); }
+    bool operator==(const Extension&) const = default;
+
+    RequestLog requests;
+    CatalogVersion barrier_target = 0;
+  };
+
+  // Returns the record for a change, after it has been saved in the history.
+  TableRecord& EditTable(TableId table_id);
+
   State state_;
+  Extension extension_;
+  TableHistory history_;
   absl::btree_map<TableId, TableRecord> tables_;
   absl::btree_set<std::pair<uint64_t, TableId>> name_index_;  // By the checksum of the name.
   absl::btree_set<TableId> dropping_table_ids_;

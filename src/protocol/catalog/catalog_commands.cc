@@ -132,14 +132,62 @@ CommandResult ExecuteCommand(const RecoverCatalog& command, Catalog& catalog) {
 
 // The IDs of a cluster start at a random point, so that a new table does not adopt row keys that
 // were copied from another cluster. A restore instead continues the IDs of its dump.
-void SeedTableIds(const LoggedCommand& logged, Catalog& catalog) {
-  const auto* const command = std::get_if<ClientCommand>(&logged.command);
-  if (command == nullptr || catalog.GetLastTableId() != 0) return;
-  const auto* const job = std::get_if<BeginJob>(command);
-  if (std::holds_alternative<CreateTable>(*command) ||
-      std::holds_alternative<CreateVersion>(*command) || (job != nullptr && job->definition)) {
+void SeedTableIds(const ClientCommand& command, uint64_t request_id, Catalog& catalog) {
+  if (catalog.GetLastTableId() != 0) return;
+  const auto* const job = std::get_if<BeginJob>(&command);
+  if (std::holds_alternative<CreateTable>(command) ||
+      std::holds_alternative<CreateVersion>(command) || (job != nullptr && job->definition)) {
     constexpr int kSeedBits = 39;
-    catalog.RaiseLastTableId(logged.request_id >> (64 - kSeedBits));
+    catalog.RaiseLastTableId(request_id >> (64 - kSeedBits));
+  }
+}
+
+CommandResult AddCatalogVersion(CommandResult result, const Catalog& catalog) {
+  result.reply.version = catalog.GetVersion();
+  result.reply.last_table_id = catalog.GetLastTableId();
+  return result;
+}
+
+CommandResult ExecuteCommand(const IdentifiedCommand& attempt, Catalog& catalog) {
+  if (auto result = catalog.GetRequests().FindResult(attempt.identity)) return *std::move(result);
+  SeedTableIds(attempt.command, attempt.identity.request_id, catalog);
+  std::optional<CommandResult> refusal =
+      CheckCallerState(attempt.command, attempt.identity, catalog);
+  CommandResult result = AddCatalogVersion(
+      refusal ? *std::move(refusal) : ExecuteCommand(attempt.command, catalog), catalog);
+  if (result.reply.status == CatalogStatus::kOk ||
+      !SLOTKV_PLANTED_BUG("refused_command_is_executed_again")) {
+    catalog.GetRequests().AddResult(attempt.identity.request_id, result);
+  }
+  return result;
+}
+
+// Passes the tables of `query` to `add_table` in order of ID, until that returns false.
+void VisitTables(const CatalogQuery& query, const Catalog& catalog,
+                 absl::FunctionRef<bool(const TableRecord&)> add_table) {
+  if (query.name.empty() && query.published_name_hashes.empty()) {
+    auto entry = catalog.GetTables().lower_bound(query.first_table_id);
+    while (entry != catalog.GetTables().end() && add_table(entry->second)) ++entry;
+  }
+  for (const TableRecord* const table : catalog.ListTables(query.name)) {
+    if (table->id >= query.first_table_id && !add_table(*table)) break;
+  }
+}
+
+// Like VisitTables(), for the catalog of `first_page`. Requires: the history has that version.
+void VisitEarlierTables(const CatalogQuery& query, const FirstPage& first_page,
+                        const Catalog& catalog,
+                        absl::FunctionRef<bool(const TableRecord&)> add_table) {
+  auto tables = catalog.GetHistory().ListChangedTables(first_page.version);
+  size_t visited_count = 0;
+  VisitTables(query, catalog, [&](const TableRecord& table) {
+    tables.emplace(table.id, &table);
+    return ++visited_count <= kMaxPageTableCount;
+  });
+  for (auto entry = tables.lower_bound(query.first_table_id);
+       entry != tables.end() && entry->first <= first_page.last_table_id; ++entry) {
+    const TableRecord& table = *entry->second;
+    if ((query.name.empty() || table.definition.name == query.name) && !add_table(table)) return;
   }
 }
 
@@ -159,13 +207,18 @@ void ExecuteBatch(const CatalogBatch& batch, Catalog& catalog,
     catalog.SetVersion(++version);
     const std::optional<LoggedCommand> logged = DecodeRecord<LoggedCommand>(bytes);
     if (!logged) continue;
-    SeedTableIds(*logged, catalog);
+    if (const auto* const attempt = std::get_if<IdentifiedCommand>(&logged->command)) {
+      on_result(attempt->identity.request_id, ExecuteCommand(*attempt, catalog));
+      continue;
+    }
+    if (const auto* const command = std::get_if<ClientCommand>(&logged->command)) {
+      SeedTableIds(*command, logged->request_id, catalog);
+    }
     CommandResult result = std::visit(
         [&](const auto& command) { return ExecuteCommand(command, catalog); }, logged->command);
-    result.reply.version = version;
-    result.reply.last_table_id = catalog.GetLastTableId();
-    on_result(logged->request_id, std::move(result));
+    on_result(0, AddCatalogVersion(std::move(result), catalog));
   }
+  catalog.PinBarrierTarget();
 }
 
 CatalogVersion FindLastDropVersion(std::string_view name, const Catalog& catalog) {
@@ -194,12 +247,15 @@ CatalogReply ExecuteQuery(const CatalogQuery& query, const Catalog& catalog) {
       if (table->IsPublished()) add_table(*table);
     }
   }
-  if (query.name.empty() && query.published_name_hashes.empty()) {
-    auto entry = catalog.GetTables().lower_bound(query.first_table_id);
-    while (entry != catalog.GetTables().end() && add_table(entry->second)) ++entry;
-  }
-  for (const TableRecord* const table : catalog.ListTables(query.name)) {
-    if (table->id >= query.first_table_id && !add_table(*table)) break;
+  if (const auto& first_page = query.first_page.trailer;
+      first_page && !SLOTKV_PLANTED_BUG("page_has_current_tables")) {
+    if (first_page->version > catalog.GetVersion() ||
+        !catalog.GetHistory().HasVersion(first_page->version)) {
+      return {CatalogStatus::kExpired, "too many tables have changed during the listing"};
+    }
+    VisitEarlierTables(query, *first_page, catalog, add_table);
+  } else {
+    VisitTables(query, catalog, add_table);
   }
   if (query.includes_jobs) {
     reply.jobs = catalog.GetJobs();

@@ -54,13 +54,23 @@ struct AbortPublications {
   CatalogVersion freeze_version = 0;
 };
 
-using CatalogCommand = std::variant<ClientCommand, CompleteBarrier, CompleteDrop, MigrateTables,
-                                    MigrateJob, RecoverCatalog, AbortPublications>;
+// One attempt of a client's request.
+struct IdentifiedCommand {
+  static auto GetFields(auto& self) { return std::tie(self.identity, self.command); }
+
+  RequestIdentity identity;
+  ClientCommand command;
+};
+
+// Only batches of 0.4.0 have a bare ClientCommand.
+using CatalogCommand =
+    std::variant<ClientCommand, CompleteBarrier, CompleteDrop, MigrateTables, MigrateJob,
+                 RecoverCatalog, AbortPublications, IdentifiedCommand>;
 
 struct LoggedCommand {
   static auto GetFields(auto& self) { return std::tie(self.request_id, self.command); }
 
-  uint64_t request_id = 0;  // By which the node that has a client's request finds its result.
+  uint64_t request_id = 0;  // Of a bare ClientCommand. It seeds the table IDs.
   CatalogCommand command;
 };
 
@@ -68,8 +78,8 @@ struct LoggedCommand {
 CatalogBatch MakeBatch(CatalogStamp base, CatalogVersion previous_version,
                        std::vector<std::string> commands);
 
-// Executes the commands of `batch`, and calls `on_result` with the request ID and the result of
-// each. Requires: `catalog` is `batch.base`.
+// Executes the commands of `batch`, and calls `on_result` with the request ID, or zero, and the
+// result of each. Requires: `catalog` is `batch.base`.
 void ExecuteBatch(const CatalogBatch& batch, Catalog& catalog,
                   absl::FunctionRef<void(uint64_t, CommandResult)> on_result);
 

@@ -154,10 +154,19 @@ struct PendingPublication {
   CatalogVersion freeze_version = 0;
 };
 
+// From the first reply of a query that has several pages.
+struct FirstPage {
+  static auto GetFields(auto& self) { return std::tie(self.version, self.last_table_id); }
+
+  CatalogVersion version = 0;
+  TableId last_table_id = 0;
+};
+
 // The body of FrameType::kReadCatalog. The read is linearizable, and needs neither etcd nor a slot.
 struct CatalogQuery {
   static auto GetFields(auto& self) {
-    return std::tie(self.name, self.first_table_id, self.includes_jobs, self.published_name_hashes);
+    return std::tie(self.name, self.first_table_id, self.includes_jobs, self.published_name_hashes,
+                    self.first_page);
   }
 
   std::string name;            // Selects the tables of this name, in any state. Empty: all tables.
@@ -165,10 +174,11 @@ struct CatalogQuery {
   bool includes_jobs = false;
   // If not empty, selects only the published tables whose names have these ComputeChecksum()s.
   std::vector<uint64_t> published_name_hashes;
+  // If set, the reply has the tables as they were for that page, or else kExpired.
+  Trailing<FirstPage> first_page;
 };
 
-// Clients send the commands from here to DropVersion. Executing one again, at any later time, does
-// no harm.
+// Clients send the commands from here to DropVersion. Each is safe to execute again.
 
 // Returns the published table of that name, whatever its definition and state, or else a new live
 // one.
@@ -278,9 +288,28 @@ struct DropVersion {
   CatalogVersion switch_version = 0;
 };
 
-// The body of FrameType::kChangeCatalog.
 using ClientCommand = std::variant<CreateTable, DropTable, ForgetTable, BeginJob, AddTables,
                                    FinishJob, CreateVersion, Publish, DropVersion>;
+
+// The catalog executes only the first attempt of a request, and answers the others with its result.
+struct RequestIdentity {
+  static auto GetFields(auto& self) {
+    return std::tie(self.request_id, self.start_version, self.drop_checksum);
+  }
+
+  uint64_t request_id = 0;           // Random.
+  CatalogVersion start_version = 0;  // Of a query that preceded the first attempt.
+  // For a drop: ComputeDropChecksum() of the tables that its caller saw, or zero for no check.
+  uint64_t drop_checksum = 0;
+};
+
+// The body of FrameType::kChangeCatalog. Without an identity, each frame is a request of its own.
+struct ChangeRequest {
+  static auto GetFields(auto& self) { return std::tie(self.command, self.identity); }
+
+  ClientCommand command;
+  Trailing<RequestIdentity> identity;
+};
 
 enum class CatalogStatus : uint8_t {
   kOk,
@@ -292,7 +321,11 @@ enum class CatalogStatus : uint8_t {
   kSuperseded,  // The job's token is revoked, or another run has overtaken it.
   kLimitExceeded,
   kAborted,  // The barrier of the publication has timed out, and no name has changed.
-  kMaxValue = kAborted,
+  // The catalog no longer has the history back to the request's version. An earlier attempt of a
+  // command may have taken effect, but no further one can.
+  kExpired,
+  kOutdated,  // The tables no longer have the request's `drop_checksum`. Nothing was dropped.
+  kMaxValue = kOutdated,
 };
 
 // The body of FrameType::kCatalogReply.

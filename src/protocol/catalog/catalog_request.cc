@@ -4,7 +4,7 @@ namespace slotkv::protocol {
 
 std::optional<CatalogRequest> DecodeCatalogRequest(FrameType type, std::string_view body) {
   if (type == FrameType::kReadCatalog) return DecodeRecord<CatalogQuery>(body);
-  return DecodeRecord<ClientCommand>(body);
+  return DecodeRecord<ChangeRequest>(body);
 }
 
 }  // namespace slotkv::protocol

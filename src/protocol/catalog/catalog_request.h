@@ -5,7 +5,7 @@
 
 namespace slotkv::protocol {
 
-using CatalogRequest = std::variant<CatalogQuery, ClientCommand>;
+using CatalogRequest = std::variant<CatalogQuery, ChangeRequest>;
 
 // Returns nullopt if `body` is malformed. Requires: IsCatalogRequest(`type`).
 std::optional<CatalogRequest> DecodeCatalogRequest(FrameType type, std::string_view body);

@@ -9,21 +9,32 @@
 namespace slotkv::protocol {
 
 std::vector<SlotTask> ListSlotTasks(const Catalog& catalog) {
-  // Bounds the size of a node's progress report.
+  // Drops with and without a rate each have this limit. It bounds the size of a progress report.
   constexpr size_t kMaxDropCount = 8;
-  std::vector<SlotTask> tasks;
+  std::vector<const TableRecord*> unlimited_drops;
+  std::vector<const TableRecord*> limited_drops;
   for (const TableId table_id : catalog.GetDroppingTableIds()) {
-    const TableRecord& table = *catalog.FindTable(table_id);
-    if (table.drop_version <= catalog.GetBarrierVersion() ||
+    const TableRecord* const table = catalog.FindTable(table_id);
+    if (table->drop_version <= catalog.GetBarrierVersion() ||
         SLOTKV_PLANTED_BUG("delete_rows_before_barrier")) {
-      tasks.push_back({{.table_id = table_id},
-                       table.max_delete_rate,
-                       static_cast<uint32_t>(GetRowKeyBytes(GetIdWordCount(table.definition)))});
+      (table->max_delete_rate == 0 ? unlimited_drops : limited_drops).push_back(table);
     }
-    if (tasks.size() == kMaxDropCount) break;
   }
-  if (catalog.GetRevocationVersion() > catalog.GetBarrierVersion()) {
-    tasks.push_back({{.barrier_version = catalog.GetRevocationVersion()}});
+  std::vector<SlotTask> tasks;
+  for (std::vector<const TableRecord*>* const drops : {&unlimited_drops, &limited_drops}) {
+    // No drop waits for a slower one, and none displaces an earlier one of the same rate.
+    std::ranges::sort(*drops, {}, [](const TableRecord* table) {
+      return std::tuple(~table->max_delete_rate, table->drop_version, table->id);
+    });
+    drops->resize(std::min(drops->size(), kMaxDropCount));
+    for (const TableRecord* const table : *drops) {
+      tasks.push_back({{.table_id = table->id},
+                       table->max_delete_rate,
+                       static_cast<uint32_t>(GetRowKeyBytes(GetIdWordCount(table->definition)))});
+    }
+  }
+  if (catalog.GetBarrierTarget() > catalog.GetBarrierVersion()) {
+    tasks.push_back({{.barrier_version = catalog.GetBarrierTarget()}});
   }
   return tasks;
 }

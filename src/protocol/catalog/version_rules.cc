@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/checksum.h"
 #include "base/instrumentation.h"
 #include "protocol/catalog/table_definition.h"
 
@@ -31,11 +32,6 @@ const PendingPublication* FindPublication(std::string_view name, const Catalog& 
     }
   }
   return nullptr;
-}
-
-bool IsPending(const Publish& command, const Catalog& catalog) {
-  return std::ranges::count(catalog.GetPendingPublications(), command.changes,
-                            &PendingPublication::changes) > 0;
 }
 
 // Returns whether the names have switched to the versions of `command` since its start. A version
@@ -103,7 +99,22 @@ std::optional<CommandResult> CheckPublication(const Publish& command, const Cata
     }
   }
   if (catalog.GetAbortVersion() <= command.start_version) return std::nullopt;
-  return Refuse(kAborted, "nothing was published, because a slot or a voter is unavailable");
+  return Refuse(kAborted, "{}", Catalog::kAbortMessage);
+}
+
+// Returns the refusal of `command` if one of its staged versions was unfinished at its start.
+std::optional<CommandResult> CheckImportsOfPublication(const Publish& command,
+                                                       const Catalog& catalog) {
+  for (const EndedJob& job : catalog.GetEndedJobs()) {
+    const TableRecord* const table =
+        job.end_version > command.start_version ? catalog.FindTable(job.table_id) : nullptr;
+    if (table != nullptr && table->IsServed() && table->role == VersionRole::kStaged &&
+        std::ranges::count(command.changes, table->id, &VersionChange::table_id) > 0) {
+      return Refuse(kConflict, "{} had an unfinished import during this call",
+                    DescribeVersion(*table));
+    }
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -134,28 +145,59 @@ CommandResult ExecuteCommand(const Publish& command, Catalog& catalog) {
     return Refuse(kInvalidArgument, "the publication has {} tables; expected 1 to {}",
                   command.changes.size(), kMaxPageTableCount);
   }
-  if (IsPending(command, catalog) ||
-      (HasTakenEffect(command, catalog) && !SLOTKV_PLANTED_BUG("late_publish_is_executed"))) {
-    return {};
+  const auto& publications = catalog.GetPendingPublications();
+  const auto pending =
+      std::ranges::find(publications, command.changes, &PendingPublication::changes);
+  if (pending != publications.end()) return {.freeze_version = pending->freeze_version};
+  if (HasTakenEffect(command, catalog) && !SLOTKV_PLANTED_BUG("late_publish_is_executed")) {
+    CommandResult result;
+    for (const VersionChange& change : command.changes) {
+      result.awaited_barrier_version = std::max(result.awaited_barrier_version,
+                                                catalog.FindTable(change.table_id)->switch_version);
+    }
+    return result;
   }
   if (auto refusal = CheckPublication(command, catalog)) return *std::move(refusal);
   catalog.AddPublication(command.changes);
-  if (SLOTKV_PLANTED_BUG("switch_before_barrier")) catalog.EndFirstPublication(true);
-  return {};
+  if (!SLOTKV_PLANTED_BUG("switch_before_barrier")) return {.freeze_version = catalog.GetVersion()};
+  catalog.EndFirstPublication(std::nullopt);
+  return {.awaited_barrier_version = catalog.GetVersion()};
 }
 
-std::optional<CatalogReply> FindPublicationReply(const Publish& command, const Catalog& catalog) {
-  if (HasTakenEffect(command, catalog)) {
-    const auto awaits_barrier = [&](const VersionChange& change) {
-      return catalog.FindTable(change.table_id)->switch_version > catalog.GetBarrierVersion();
-    };
-    if (std::ranges::any_of(command.changes, awaits_barrier)) return std::nullopt;
-    return CatalogReply{.version = catalog.GetVersion(), .last_table_id = catalog.GetLastTableId()};
+uint64_t ComputeDropChecksum(const TableRecord& table,
+                             std::span<const TableRecord* const> versions) {
+  std::string bytes;
+  for (const TableRecord* const version : versions) {
+    if (version->id != table.id &&
+        !(version->IsServed() && table.IsPublished() && table.state == TableState::kLive)) {
+      continue;
+    }
+    AppendField(bytes, version->id);
+    AppendField(bytes, version->state);
+    AppendField(bytes, version->role);
+    AppendField(bytes, version->switch_version);
   }
-  if (IsPending(command, catalog)) return std::nullopt;
-  return CheckPublication(command, catalog)
-      .value_or(Refuse(kUnavailable, "the publication was interrupted"))
-      .reply;
+  return ComputeChecksum(bytes) | 1;
+}
+
+std::optional<CommandResult> CheckCallerState(const ClientCommand& command,
+                                              const RequestIdentity& identity,
+                                              const Catalog& catalog) {
+  if (SLOTKV_PLANTED_BUG("command_ignores_caller_state")) return std::nullopt;
+  if (const auto* const publish = std::get_if<Publish>(&command)) {
+    return CheckImportsOfPublication(*publish, catalog);
+  }
+  const auto* const version_drop = std::get_if<DropVersion>(&command);
+  const auto* const drop =
+      version_drop != nullptr ? &version_drop->drop : std::get_if<DropTable>(&command);
+  const TableRecord* const table = drop != nullptr ? catalog.FindTable(drop->table_id) : nullptr;
+  if (table == nullptr || !table->IsServed() || identity.drop_checksum == 0 ||
+      identity.drop_checksum ==
+          ComputeDropChecksum(*table, catalog.ListTables(table->definition.name))) {
+    return std::nullopt;
+  }
+  return Refuse(kOutdated, "table {} has changed during this call",
+                QuoteText(table->definition.name));
 }
 
 void SwitchPublications(Catalog& catalog) {
@@ -163,10 +205,11 @@ void SwitchPublications(Catalog& catalog) {
     const PendingPublication& publication = catalog.GetPendingPublications().front();
     if (publication.freeze_version > catalog.GetBarrierVersion()) return;
     // A name that had no published version may have got one, which is not frozen.
-    const bool has_conflict = std::ranges::any_of(publication.changes, [&](const auto& change) {
-      return CheckReplacedVersion(change, publication.freeze_version, catalog).has_value();
-    });
-    catalog.EndFirstPublication(/*should_switch=*/!has_conflict);
+    std::optional<CommandResult> refusal;
+    for (const VersionChange& change : publication.changes) {
+      if (!refusal) refusal = CheckReplacedVersion(change, publication.freeze_version, catalog);
+    }
+    catalog.EndFirstPublication(refusal);
   }
 }
 

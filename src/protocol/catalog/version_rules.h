@@ -5,16 +5,24 @@
 // second barrier, after which every voter resolves the names to the new versions.
 #pragma once
 
+#include <span>
+
 #include "protocol/catalog/catalog.h"
 
 namespace slotkv::protocol {
 
 CommandResult ExecuteCommand(const CreateVersion& command, Catalog& catalog);
-// If the status is kOk, FindPublicationReply() gives the reply.
 CommandResult ExecuteCommand(const Publish& command, Catalog& catalog);
 
-// Returns the reply to `command`, which the catalog has accepted, or nullopt until that is due.
-std::optional<CatalogReply> FindPublicationReply(const Publish& command, const Catalog& catalog);
+// Returns a nonzero checksum of what decides whether `table` should be dropped: its own state, and
+// if it is live and published, the other served `versions` of its name, which are in order of ID.
+uint64_t ComputeDropChecksum(const TableRecord& table,
+                             std::span<const TableRecord* const> versions);
+
+// Returns the refusal of a drop or a publication whose tables are not as its caller saw them.
+std::optional<CommandResult> CheckCallerState(const ClientCommand& command,
+                                              const RequestIdentity& identity,
+                                              const Catalog& catalog);
 
 // Switches the names of each pending publication whose barrier has completed.
 void SwitchPublications(Catalog& catalog);

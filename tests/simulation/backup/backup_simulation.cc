@@ -172,7 +172,7 @@ class BackupSimulation {
     std::vector<protocol::TableRecord> tables = client::ReadCatalog(client).tables;
     std::ranges::stable_sort(tables, {}, &protocol::TableRecord::IsPublished);
     for (const protocol::TableRecord& table : tables) {
-      client::DropTable(client, client::FormatReference(table), /*max_delete_rate=*/0);
+      client::DropTable(client, client::FormatReference(table), {});
       ForgetDroppedTable(client, client::MakeTableInfo(table));
     }
     for (const auto& [key, value] : ReadClusterContents(client).keys) ExecuteWrite(client, {key});

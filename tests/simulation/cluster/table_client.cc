@@ -40,6 +40,12 @@ std::pair<FrameHeader, std::string> EncodeRowRequest(const TableClient::RowReque
   return {header, body + request.key};
 }
 
+protocol::CatalogRequest AddIdentity(const TableClient::CatalogRequest& request,
+                                     std::optional<protocol::RequestIdentity> identity) {
+  if (const auto* const query = std::get_if<protocol::CatalogQuery>(&request)) return *query;
+  return protocol::ChangeRequest{std::get<protocol::ClientCommand>(request), {identity}};
+}
+
 bool IsRetryable(KeyStatus status) {
   return status == KeyStatus::kMoved || status == KeyStatus::kUnavailable ||
          status == KeyStatus::kUnknownOutcome;
@@ -88,15 +94,20 @@ TableClient::RowResult TableClient::ParseResult(RequestType type, SlotId slot,
   return {is_last_page ? KeyStatus::kNotFound : KeyStatus::kUnavailable};
 }
 
-void TableClient::SendCatalogRequest(const protocol::CatalogRequest& request,
-                                     CatalogCallback on_reply) {
+void TableClient::SendCatalogRequest(const CatalogRequest& request, CatalogCallback on_reply) {
+  SendAttempt(AddIdentity(request, std::nullopt), std::move(on_reply));
+}
+
+void TableClient::SendAttempt(const protocol::CatalogRequest& request, CatalogCallback on_reply) {
   const bool is_query = std::holds_alternative<protocol::CatalogQuery>(request);
   caller_.SendFrame(
       DrawNode(), {.type = is_query ? FrameType::kReadCatalog : FrameType::kChangeCatalog},
       std::visit([](const auto& body) { return EncodeRecord(body); }, request),
-      [on_reply = std::move(on_reply)](std::optional<std::string> reply) mutable {
-        on_reply(reply ? DecodeRecord<protocol::CatalogReply>(*reply).value()
-                       : protocol::CatalogReply{protocol::CatalogStatus::kUnavailable});
+      [this, on_reply = std::move(on_reply)](std::optional<std::string> bytes) mutable {
+        const auto reply = bytes ? DecodeRecord<protocol::CatalogReply>(*bytes).value()
+                                 : protocol::CatalogReply{protocol::CatalogStatus::kUnavailable};
+        known_version_ = std::max(known_version_, reply.version);
+        on_reply(reply);
       });
 }
 
@@ -109,13 +120,19 @@ void TableClient::ExecuteRowRequest(const RowRequest& request, RowCallback on_re
   });
 }
 
-void TableClient::ExecuteCatalogRequest(const protocol::CatalogRequest& request,
-                                        CatalogCallback on_reply) {
-  SendCatalogRequest(request, [=, this, on_reply = std::move(on_reply)](const auto& reply) mutable {
+void TableClient::ExecuteCatalogRequest(const CatalogRequest& request, CatalogCallback on_reply) {
+  const protocol::RequestIdentity identity{context_.random.DrawBetween(1, INT64_MAX),
+                                           known_version_};
+  RepeatAttempts(AddIdentity(request, identity), std::move(on_reply));
+}
+
+void TableClient::RepeatAttempts(const protocol::CatalogRequest& request,
+                                 CatalogCallback on_reply) {
+  SendAttempt(request, [=, this, on_reply = std::move(on_reply)](const auto& reply) mutable {
     if (reply.status != protocol::CatalogStatus::kUnavailable) return on_reply(reply);
     if (!reply.message.empty()) spdlog::debug("a catalog request failed: {}", reply.message);
     context_.world.Schedule(kRetryDelay, [=, this, on_reply = std::move(on_reply)]() mutable {
-      ExecuteCatalogRequest(request, std::move(on_reply));
+      RepeatAttempts(request, std::move(on_reply));
     });
   });
 }

@@ -27,27 +27,31 @@ class TableClient {
 
     bool operator==(const RowResult&) const = default;
   };
+  using CatalogRequest = std::variant<protocol::CatalogQuery, protocol::ClientCommand>;
   using RowCallback = Callback<void(const RowResult&)>;
   using CatalogCallback = Callback<void(const protocol::CatalogReply&)>;
 
   TableClient(RunContext& context, Machine& machine);
   ~TableClient() { process_->Crash(); }
 
-  // Each makes one attempt.
+  // Each makes one attempt. That of a command has no identity.
   void SendRowRequest(const RowRequest& request, RowCallback on_result);
-  void SendCatalogRequest(const protocol::CatalogRequest& request, CatalogCallback on_reply);
+  void SendCatalogRequest(const CatalogRequest& request, CatalogCallback on_reply);
   // Each repeats its request until that has a final result.
   void ExecuteRowRequest(const RowRequest& request, RowCallback on_result);
-  void ExecuteCatalogRequest(const protocol::CatalogRequest& request, CatalogCallback on_reply);
+  void ExecuteCatalogRequest(const CatalogRequest& request, CatalogCallback on_reply);
 
  private:
   NodeId DrawNode();
   RowResult ParseResult(RowRequest::Type type, SlotId slot, std::string_view body);
+  void SendAttempt(const protocol::CatalogRequest& request, CatalogCallback on_reply);
+  void RepeatAttempts(const protocol::CatalogRequest& request, CatalogCallback on_reply);
 
   RunContext& context_;
   std::unique_ptr<Process> process_;
   FrameCaller caller_;
   std::map<SlotId, NodeId> leaders_;  // By the latest redirect.
+  protocol::CatalogVersion known_version_ = 0;
 };
 
 }  // namespace slotkv::simulation

@@ -173,7 +173,8 @@ void TableWorkload::ScheduleStep(Step step) {
                           std::bind_front(step, this));
 }
 
-void TableWorkload::ExecuteRequest(std::string_view step, const protocol::CatalogRequest& request,
+void TableWorkload::ExecuteRequest(std::string_view step,
+                                   const TableClient::CatalogRequest& request,
                                    TableClient::CatalogCallback on_reply) {
   step_ = step;
   spdlog::debug("{}", DescribeStep());

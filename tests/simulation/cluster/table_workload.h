@@ -65,7 +65,7 @@ class TableWorkload {
   void CheckHotKeyIsFrozen(Step next_step);
   void ScheduleStep(Step step);
   // Calls `on_reply` if the request has succeeded, and otherwise fails the run.
-  void ExecuteRequest(std::string_view step, const protocol::CatalogRequest& request,
+  void ExecuteRequest(std::string_view step, const TableClient::CatalogRequest& request,
                       TableClient::CatalogCallback on_reply);
   protocol::BeginJob MakeBeginJob() const;
   // Returns a new row key of the current table in a slot that is in use.

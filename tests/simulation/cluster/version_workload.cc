@@ -148,7 +148,8 @@ protocol::Publish VersionWorkload::MakePublish(const Model& model,
   return {{{model[0], replaced_model[0]}, {model[1], replaced_model[1]}}, known_version_};
 }
 
-void VersionWorkload::ExecuteRequest(std::string_view step, const protocol::CatalogRequest& request,
+void VersionWorkload::ExecuteRequest(std::string_view step,
+                                     const TableClient::CatalogRequest& request,
                                      protocol::CatalogStatus expected_status,
                                      TableClient::CatalogCallback on_reply) {
   step_ = step;

@@ -41,7 +41,7 @@ class VersionWorkload {
 
   protocol::Publish MakePublish(const Model& model, const Model& replaced_model) const;
   // Calls `on_reply` if the reply has `expected_status`, and otherwise fails the run.
-  void ExecuteRequest(std::string_view step, const protocol::CatalogRequest& request,
+  void ExecuteRequest(std::string_view step, const TableClient::CatalogRequest& request,
                       protocol::CatalogStatus expected_status,
                       TableClient::CatalogCallback on_reply);
   void RecordSwitch();

@@ -143,6 +143,22 @@ TEST_F(CoreTest, OnlyACatalogCommandHasAnUnknownOutcomeAtItsTimeout) {
   EXPECT_EQ(requests[1].status, Status::kUnknownOutcome);
 }
 
+TEST_F(CoreTest, DeniedCatalogCommandHasAnUnknownOutcomeOnlyAfterAnOpenAttempt) {
+  for (const bool has_open_attempt : {false, true}) {
+    CatalogRequest request{FrameType::kChangeCatalog, "command"};
+    ASSERT_TRUE(core_.Submit({.timeout = seconds(10), .catalog_request = &request}, completions_));
+    if (has_open_attempt) {
+      const protocol::CatalogReply reply{protocol::CatalogStatus::kUnavailable};
+      Deliver("n0", EncodeFrame(FrameType::kCatalogReply, EncodeRecord(reply),
+                                WaitForRequest("n0").header.tag));
+    }
+    Deliver("n0", EncodeFrame(FrameType::kError, AsBytes(protocol::ErrorCode::kPermissionDenied),
+                              WaitForRequest("n0").header.tag));
+    EXPECT_EQ(request.status,
+              has_open_attempt ? Status::kUnknownOutcome : Status::kPermissionDenied);
+  }
+}
+
 TEST_F(CoreTest, SendsTheRowFlagAndWriterTokenAndReportsTheirRefusals) {
   WriteItem write{"b", "value"};
   ASSERT_TRUE(core_.Submit(

@@ -67,6 +67,21 @@ TEST_F(TableCheckTest, HeldGetDoesNotFindARowAbsentAfterADrop) {
   EXPECT_EQ(client.ReadResults(1, 1), (KeyResults{{0, {KeyStatus::kTableDropped}}}));
 }
 
+TEST_F(TableCheckTest, WaitingCatalogCommandsDelayNoQuery) {
+  const std::string command =
+      EncodeFrame(FrameType::kChangeCatalog, 1, 0, EncodeRecord(protocol::ChangeRequest{}));
+  constexpr size_t kCommandCount = 4 * CatalogPath::kMaxOperationCount;
+  for (size_t count = 0; count < kCommandCount; count += 8)
+    Connect().Send(RepeatString(command, 8));
+  world_.RunFor(100ms);
+  const size_t waiting_count = GetNode().catalog_callbacks.size();
+  ASSERT_LT(waiting_count, kCommandCount);
+  Connect().Send(
+      EncodeFrame(FrameType::kReadCatalog, 1, 0, EncodeRecord(protocol::CatalogQuery{"items"})));
+  world_.RunFor(100ms);
+  EXPECT_EQ(GetNode().catalog_callbacks.size(), waiting_count + 1);
+}
+
 TEST_F(TableCheckTest, WaitingCatalogRequestsDelayNoGet) {
   TestClient& client = Connect();
   const std::string request =

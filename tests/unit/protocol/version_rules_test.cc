@@ -21,10 +21,18 @@ class VersionRulesTest : public testing::Test {
     return reply;
   }
   void FinishBarrier() { Execute(CompleteBarrier{catalog_.GetRevocationVersion()}); }
+  // The ID of its request is its `start_version`.
   Publish StartPublication(TableId table_id, TableId replaced_id) {
     Publish command{{{table_id, replaced_id}}, catalog_.GetVersion()};
-    EXPECT_EQ(Execute(command).status, kOk);
+    EXPECT_EQ(Execute(IdentifiedCommand{{command.start_version}, command}).status, kOk);
     return command;
+  }
+  // Returns nullopt until the reply to a command of StartPublication() is due.
+  std::optional<CatalogReply> FindPublicationReply(const Publish& command) const {
+    const CommandResult result = catalog_.GetRequests().FindResult({command.start_version}).value();
+    const bool is_due = result.freeze_version == 0 &&
+                        result.awaited_barrier_version <= catalog_.GetBarrierVersion();
+    return is_due ? std::optional(result.reply) : std::nullopt;
   }
   KeyStatus CheckWrite(TableId table_id) {
     return TableView(catalog_, 0).CheckWrite(EncodeRowKeyPrefix(table_id));
@@ -47,15 +55,15 @@ TEST_F(VersionRulesTest, FreezesThenSwitchesThenReplies) {
   FinishBarrier();
   EXPECT_EQ(FindPublishedId(), new_id_);
   EXPECT_EQ(CheckWrite(old_id_), KeyStatus::kTableReplaced);
-  EXPECT_FALSE(FindPublicationReply(command, catalog_));
+  EXPECT_FALSE(FindPublicationReply(command));
   FinishBarrier();
-  EXPECT_EQ(FindPublicationReply(command, catalog_).value().status, kOk);
+  EXPECT_EQ(FindPublicationReply(command).value().status, kOk);
 }
 
 TEST_F(VersionRulesTest, AbortedPublicationIsFinalAndAdmitsWritesAgain) {
   const Publish command = StartPublication(new_id_, old_id_);
   Execute(AbortPublications{catalog_.GetVersion()});
-  EXPECT_EQ(FindPublicationReply(command, catalog_).value().status, kAborted);
+  EXPECT_EQ(FindPublicationReply(command).value().status, kAborted);
   EXPECT_EQ(Execute(command).status, kAborted);
   FinishBarrier();
   EXPECT_EQ(CheckWrite(old_id_), KeyStatus::kOk);
@@ -90,7 +98,7 @@ TEST_F(VersionRulesTest, TableThatIsCreatedDuringAPublicationStaysPublished) {
   const TableId created_id =
       Execute(CreateTable{definition, catalog_.GetLastTableId()}).tables.at(0).id;
   FinishBarrier();
-  EXPECT_EQ(FindPublicationReply(command, catalog_).value().status, kConflict);
+  EXPECT_EQ(FindPublicationReply(command).value().status, kConflict);
   EXPECT_EQ(FindPublishedId("users"), created_id);
 }
 

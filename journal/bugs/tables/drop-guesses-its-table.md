@@ -1,0 +1,22 @@
+# A drop by name deleted a new table, or dropped nothing
+
+**Found by** independent model testers of training and of the table catalog.
+
+**Symptom.** Each case reuses a name whose drop is unfinished.
+
+| Call | Result |
+|---|---|
+| A first `drop_table()` of the new table | Returned, and the table kept its 2,000 rows |
+| A repeated `table drop --all-versions` | Deleted the new table's staged and replaced versions |
+| `drop_table()`, repeated because its last request had timed out | Deleted the new table with 20,000 rows |
+
+**Cause.** The client took every drop of such a name for a repetition. Only the published version had that rule, and Python let an error of the request that removes the entry escape, although the entry is the only evidence.
+
+**Fix.** `SelectDroppedTables()` decides once for all forms. If the name has an unfinished drop and a version that may be newer, the call fails and names both choices. A handle, or `--expected`, names the exact table.
+`--all-versions` drops from the newest version to the oldest and removes the entries last, so the IDs prove that the remaining versions belong to an interrupted run. A failure to remove an entry is no failure of the drop.
+
+I considered letting the refusal finish the earlier drop. A loop that retries would then delete the new table at its next attempt.
+
+**Cost.** Such a repetition now fails where it succeeded. A process that is killed after the removal of the entry leaves no evidence, so only the exact forms are safe to repeat blindly.
+
+**Test.** `CatalogModelTest` with the planted bugs `drop_is_taken_for_repetition` and `repeated_drop_takes_new_versions`; `test_drop_of_a_reused_name_needs_a_choice`; `test_python_drop_returns_although_its_last_request_fails`.
