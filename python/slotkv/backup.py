@@ -40,12 +40,14 @@ class PendingDump:
     """A dump that reads the cluster in a background thread, and whose cut the caller times.
 
     As a context manager, it waits for the dump at the end of the block. It cancels the dump
-    instead if the block raises an exception or has not called take_cut().
+    instead if the block raises an exception or has not called take_cut(). The dump belongs to the
+    process that has started it: in a forked child, cancel() and the end of the block do nothing.
     """
 
     def __init__(self, connection: _native.Connection, options: _native.DumpOptions) -> None:
         self._control = _native.BackupControl()
         self._is_cut_requested = False
+        self._process_id = os.getpid()
         self._cut: concurrent.futures.Future[bytes] = concurrent.futures.Future()
         self._result: concurrent.futures.Future[DumpResult] = concurrent.futures.Future()
         # The thread has no reference to `self`, so dropping the last one cancels an uncut dump.
@@ -63,19 +65,21 @@ class PendingDump:
 
     def __exit__(self, exception_type: object, *exception_info: object) -> None:
         try:
-            if exception_type is None and self._is_cut_requested:
+            if exception_type is None and self._is_cut_requested and self._is_in_own_process():
                 self.wait()
         finally:
             self.cancel()
 
     def is_ready(self) -> bool:
         """Returns whether take_cut() would wait only for the cut. Raises the dump's error."""
+        self._check_process()
         if self._result.done():
             self._result.result()
         return self._control.is_ready()
 
     def take_cut(self) -> bytes:
         """Fixes the dump's point in time within this call, and returns it as a stream cursor."""
+        self._check_process()
         self._is_cut_requested = True
         self._control.request_cut()
         return self._cut.result()
@@ -87,8 +91,17 @@ class PendingDump:
 
     def cancel(self) -> None:
         """Stops the dump unless it has finished. `resume=True` can continue it."""
-        self._control.cancel()
-        self._result.exception()
+        if self._is_in_own_process():
+            self._control.cancel()
+            self._result.exception()
+
+    def _is_in_own_process(self) -> bool:
+        return os.getpid() == self._process_id
+
+    def _check_process(self) -> None:
+        if not self._is_in_own_process():
+            raise BackupFailedError(
+                f"the dump runs in process {self._process_id}, not in its child {os.getpid()}")
 
 
 def dump(
@@ -123,9 +136,12 @@ def start_dump(
     max_rate: float | None = None,
 ) -> PendingDump:
     """Starts part 0 of a dump. Run any other parts with dump() or `slotkv dump`."""
-    options = _native.DumpOptions(path, since, _convert_tables(tables),
-                                  _convert_part(0, part_count), overwrite, resume,
-                                  convert_max_rate(max_rate))
+    # The caller may change its working directory while the dump runs.
+    options = _native.DumpOptions(
+        _make_absolute(path), None if since is None else _make_absolute(since),
+        _convert_tables(tables), _convert_part(0, part_count), overwrite, resume,
+        convert_max_rate(max_rate)
+    )
     return PendingDump(client._session.get_connection(), options)
 
 
@@ -169,6 +185,11 @@ def _run_pending_dump(
         result.set_exception(error)
         if not cut.done():
             cut.set_exception(error)
+
+
+def _make_absolute(path: Path) -> str:
+    name = os.fsdecode(path)
+    return name if os.path.isabs(name) else os.path.join(os.getcwd(), name)
 
 
 def _convert_tables(tables: Iterable[str] | None) -> list[str]:

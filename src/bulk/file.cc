@@ -2,10 +2,15 @@
 
 #include <fcntl.h>
 #include <linux/magic.h>
+#include <pthread.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/statfs.h>
 
+#include <mutex>
+#include <set>
+
+#include "base/check.h"
 #include "base/throw_error.h"
 
 namespace slotkv::bulk {
@@ -17,7 +22,45 @@ struct stat GetAttributes(const FileDescriptor& descriptor, const std::filesyste
   return attributes;
 }
 
+struct LockedDescriptors {
+  std::mutex mutex;
+  std::set<int> values;
+};
+
+// A lock of flock(2) lasts while any process has a copy of its descriptor, so each child of fork()
+// closes them. The result is never destroyed, because a dump's thread can outlive main().
+LockedDescriptors& GetLockedDescriptors() {
+  static auto* const descriptors = new LockedDescriptors;
+  static const int error =
+      pthread_atfork([] { descriptors->mutex.lock(); }, [] { descriptors->mutex.unlock(); },
+                     [] {
+                       for (const int value : std::exchange(descriptors->values, {})) close(value);
+                       descriptors->mutex.unlock();
+                     });
+  SLOTKV_CHECK(error == 0, "pthread_atfork returned {}", error);
+  return *descriptors;
+}
+
 }  // namespace
+
+class File::Lock {
+ public:
+  explicit Lock(int descriptor) : descriptor_(descriptor) {
+    const std::lock_guard guard(descriptors_.mutex);
+    descriptors_.values.insert(descriptor_);
+  }
+  Lock(const Lock&) = delete;
+  Lock& operator=(const Lock&) = delete;
+  ~Lock() {
+    flock(descriptor_, LOCK_UN);  // A new child may not have closed its copy yet.
+    const std::lock_guard guard(descriptors_.mutex);
+    descriptors_.values.erase(descriptor_);
+  }
+
+ private:
+  LockedDescriptors& descriptors_ = GetLockedDescriptors();
+  const int descriptor_;
+};
 
 // Without O_NONBLOCK, opening a named pipe would wait for its writer.
 File::File(std::filesystem::path path, int flags)
@@ -32,6 +75,7 @@ File::File(std::filesystem::path path, int flags)
 File File::OpenLocked(const std::filesystem::path& path) {
   while (true) {
     File file(path, O_RDWR | O_CREAT);
+    file.lock_ = std::make_shared<Lock>(file.descriptor_.Get());
     if (flock(file.descriptor_.Get(), LOCK_EX | LOCK_NB) != 0) {
       if (errno == EWOULDBLOCK) ThrowError("another process is writing {}", path.string());
       ThrowSystemError("cannot lock {}", path.string());
@@ -116,6 +160,25 @@ void CheckOutputPath(const std::filesystem::path& path, bool should_overwrite) {
   if (exists(status) && !should_overwrite) {
     ThrowError("{} exists; pass --overwrite to replace it", path.string());
   }
+}
+
+std::string ReadFilePrefix(const std::filesystem::path& path, size_t max_size) try {
+  const File file(path, O_RDONLY);
+  return file.Read(0, std::min<uint64_t>(file.GetSize(), max_size));
+} catch (const std::system_error& error) {
+  if (error.code().value() != ENOENT && error.code().value() != ESTALE) throw;
+  return {};
+}
+
+bool MatchesSignature(std::string_view bytes, std::string_view signature) {
+  return signature.starts_with(bytes.substr(0, signature.size()));
+}
+
+void ThrowForeignFile(const std::filesystem::path& path) {
+  ThrowError(
+      "the command needs the name {} for a temporary file, but that file is not from an "
+      "interrupted run; move it, or choose another output path",
+      path.string());
 }
 
 void SyncParentDirectory(const std::filesystem::path& path) {

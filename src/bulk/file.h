@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <memory>
 #include <span>
 #include <string>
 #include <string_view>
@@ -15,8 +16,11 @@ class File {
  public:
   // `flags` are those of open(2). Refuses anything but a regular file.
   File(std::filesystem::path path, int flags);
+  File(File&&) = default;
+  File& operator=(File&&) = delete;
+
   // Opens or creates `path` for writing, with a lock that lasts as long as the result. Throws if
-  // another process holds the lock.
+  // another process holds the lock. A child of fork() inherits neither the lock nor the file.
   static File OpenLocked(const std::filesystem::path& path);
 
   const std::filesystem::path& GetPath() const { return path_; }
@@ -37,8 +41,11 @@ class File {
   void Rename(const std::filesystem::path& path);
 
  private:
+  class Lock;
+
   std::filesystem::path path_;
   FileDescriptor descriptor_;
+  std::shared_ptr<Lock> lock_;  // It must be destroyed before `descriptor_`.
 };
 
 inline std::filesystem::path AppendSuffix(std::filesystem::path path, std::string_view suffix) {
@@ -47,6 +54,13 @@ inline std::filesystem::path AppendSuffix(std::filesystem::path path, std::strin
 
 // Throws unless `path` is absent, or is a regular file and `should_overwrite`.
 void CheckOutputPath(const std::filesystem::path& path, bool should_overwrite);
+
+// Returns the first `max_size` bytes of `path`, or fewer, or none if it is absent.
+std::string ReadFilePrefix(const std::filesystem::path& path, size_t max_size);
+// Returns whether `bytes` begin with `signature`, or are what an interrupted write left of it.
+bool MatchesSignature(std::string_view bytes, std::string_view signature);
+// Refuses `path`, which has the name of a temporary file but is not provably one.
+[[noreturn]] void ThrowForeignFile(const std::filesystem::path& path);
 
 // Makes the creation, renaming or removal of `path` durable.
 void SyncParentDirectory(const std::filesystem::path& path);

@@ -4,6 +4,7 @@
 #include <fcntl.h>
 
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "base/checksum.h"
 #include "base/json.h"
@@ -32,6 +33,29 @@ constexpr std::chrono::seconds kCheckpointInterval(1);
 // A daily job that passes --resume must not mix yesterday's values into today's output.
 constexpr std::chrono::hours kMaxCheckpointAge(12);
 constexpr size_t kTailBytes = 4 * kKiB;
+constexpr std::string_view kCheckpointSignature = R"({"checkpoint":{"files":[[)";
+
+// Throws unless `path` is absent, or a scan has written it as a checkpoint.
+void CheckCheckpointFile(const fs::path& path) {
+  const std::string prefix = bulk::ReadFilePrefix(path, kCheckpointSignature.size());
+  if (!bulk::MatchesSignature(prefix, kCheckpointSignature)) bulk::ThrowForeignFile(path);
+}
+
+// Returns the checksum of the name of `path`, which need not be UTF-8.
+uint64_t ComputeNameChecksum(const fs::path& path) {
+  return ComputeChecksum(path.filename().string());
+}
+
+// Returns whether the run of the checkpoint has written `path`. Release 0.4.0 stored no names.
+bool IsListedInCheckpoint(const fs::path& checkpoint_path, const fs::path& path) try {
+  if (!fs::exists(checkpoint_path)) return false;
+  const json checkpoint = ParseJson(ReadFile(checkpoint_path)).at("checkpoint");
+  if (!checkpoint.contains("name_checksums")) return true;
+  const auto checksums = checkpoint.at("name_checksums").get<std::vector<uint64_t>>();
+  return std::ranges::count(checksums, ComputeNameChecksum(path)) > 0;
+} catch (const json::exception&) {
+  return false;
+}
 
 bool IsTooOld(const fs::path& checkpoint_path) {
   return fs::last_write_time(checkpoint_path) <
@@ -62,6 +86,7 @@ ScanOutput::ScanOutput(Options options)
       start_time_(absl::FormatTime("%Y-%m-%d %H:%M:%S UTC", absl::Now(), absl::UTCTimeZone())) {
   // A refused command creates no partial file. With a checkpoint, a path may be its own output.
   if (!fs::exists(checkpoint_path_)) CheckPathsAreFree();
+  CheckTemporaryFiles();
   LockPartialFiles();
   if (fs::exists(checkpoint_path_)) {
     const std::optional<std::string> problem = LoadCheckpoint();
@@ -74,8 +99,9 @@ ScanOutput::ScanOutput(Options options)
                *problem);
   }
   CheckPathsAreFree();
-  RemoveCheckpoint();
+  // A finished partial file is recognized only by the checkpoint.
   for (File& file : files_) file.Truncate(0);
+  RemoveCheckpoint();
 }
 
 void ScanOutput::RunScan(Client& client, const ScanOptions& scan_options, std::string_view unit,
@@ -115,6 +141,36 @@ void ScanOutput::Publish() {
     for (const File& file : files_) SyncParentDirectory(file.GetPath());
   }
   RenameFiles(0);
+}
+
+void ScanOutput::InvalidateCheckpoint() {
+  is_resumable_ = false;
+  SaveCheckpoint();
+  File(checkpoint_path_, O_RDONLY).Sync();
+  SyncParentDirectory(checkpoint_path_);
+}
+
+void ScanOutput::CheckTemporaryFiles() const {
+  const fs::path new_checkpoint_path = AppendSuffix(checkpoint_path_, ".tmp");
+  std::set<fs::path> temporary_paths;
+  for (const fs::path& path : {checkpoint_path_, new_checkpoint_path}) {
+    if (fs::is_regular_file(path)) CheckCheckpointFile(path);
+    temporary_paths.insert(fs::weakly_canonical(fs::absolute(path)));
+  }
+  for (const fs::path& path : options_.paths) {
+    const fs::path partial_path = AppendSuffix(path, ".partial");
+    const std::string prefix = bulk::ReadFilePrefix(partial_path, kPartialSignature.size());
+    if (!bulk::MatchesSignature(prefix, kPartialSignature) &&
+        !IsListedInCheckpoint(checkpoint_path_, path)) {
+      bulk::ThrowForeignFile(partial_path);
+    }
+    temporary_paths.insert(fs::weakly_canonical(fs::absolute(partial_path)));
+  }
+  for (const fs::path& path : options_.paths) {
+    if (!temporary_paths.contains(fs::weakly_canonical(fs::absolute(path)))) continue;
+    ThrowError("the output {} is a temporary file of the other output; choose another name",
+               path.string());
+  }
 }
 
 void ScanOutput::LockPartialFiles() {
@@ -162,6 +218,7 @@ std::optional<std::string> ScanOutput::LoadCheckpoint() try {
 
 std::optional<std::string> ScanOutput::ResumeScan(const json& checkpoint) {
   if (!options_.should_resume) return "is of an interrupted run, and --resume was not passed";
+  if (!checkpoint.value("is_resumable", true)) return "precedes a change of the partial files";
   if (IsTooOld(checkpoint_path_)) {
     return fmt::format("is older than {} hours", kMaxCheckpointAge.count());
   }
@@ -204,6 +261,10 @@ void ScanOutput::SaveCheckpoint(bool is_publishing) {
       {"source", options_.source},      {"start_time", start_time_},
       {"is_publishing", is_publishing}, {"scan", state_},
       {"record_count", record_count_},  {"restart_indexes", superseded_.restart_indexes}};
+  checkpoint["is_resumable"] = is_resumable_;
+  for (const fs::path& path : options_.paths) {
+    checkpoint["name_checksums"].push_back(ComputeNameChecksum(path));
+  }
   for (File& file : files_) {
     file.Sync();
     checkpoint["files"].push_back({file.GetSize(), ComputeTailChecksum(file, file.GetSize())});

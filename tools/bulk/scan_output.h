@@ -28,8 +28,11 @@ class ScanOutput {
   // Returns whether `entry` has become a record of the output.
   using EntryWriter = std::function<bool(const ScanEntry& entry)>;
 
+  // The caller begins each file with this, and replaces it only after RunScan().
+  static constexpr std::string_view kPartialSignature = "slotkv unfinished export\n";
+
   // Locks the partial files, and completes an interrupted Publish(). Cuts the files to the
-  // checkpoint if it resumes, and otherwise to nothing.
+  // checkpoint if it resumes, and otherwise to nothing. Refuses any file that no scan has written.
   explicit ScanOutput(Options options);
 
   // Returns whether the constructor has published the resumed output, so that no work remains.
@@ -44,13 +47,15 @@ class ScanOutput {
                const EntryWriter& write_entry, const std::function<void()>& flush);
 
   // Call it before modifying what the scan has written.
-  void RemoveCheckpoint();
+  void InvalidateCheckpoint();
 
   // Syncs the files and gives them their names. Old and new files never exist side by side.
   void Publish();
 
  private:
+  void CheckTemporaryFiles() const;
   void LockPartialFiles();
+  void RemoveCheckpoint();
   // Both apply to the files from `first_index` on.
   void CheckPathsAreFree(size_t first_index = 0) const;
   void RenameFiles(size_t first_index);
@@ -66,6 +71,7 @@ class ScanOutput {
   std::vector<bulk::File> files_;
   std::string start_time_;  // Of the first run.
   bool is_published_ = false;
+  bool is_resumable_ = true;
   ScanState state_;
   uint64_t record_count_ = 0;
   SupersededRecords superseded_;

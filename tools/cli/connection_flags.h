@@ -3,7 +3,9 @@
 #include <CLI/CLI.hpp>
 #include <string>
 
+#include "base/address.h"
 #include "tools/common/client_access.h"
+#include "tools/common/errors.h"
 
 namespace slotkv::tools {
 
@@ -19,6 +21,7 @@ struct ConnectionFlags {
   }
 
   ClientOptions LoadClientOptions(double timeout_seconds) const {
+    GetValueOrThrow(ParseAddress(seed));  // A client would retry it until its timeout.
     ClientOptions options = access.Load().MakeClientOptions({seed});
     options.timeout = std::chrono::duration_cast<std::chrono::microseconds>(
         std::chrono::duration<double>(timeout_seconds));

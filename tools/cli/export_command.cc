@@ -23,11 +23,13 @@ struct ExportFlags : BulkFlags {
   std::string id_dtype = "int64";
 };
 
-// The rows of an output array. Its header is zero until Finish(), so NumPy refuses a partial file.
+// The rows of an output array. It has no header until Finish(), so NumPy refuses a partial file.
 class OutputArray {
  public:
   OutputArray(bulk::File& file, size_t row_bytes) : file_(file), row_bytes_(row_bytes) {
-    if (file.GetSize() == 0) file.Truncate(kEncodedNpyHeaderBytes);
+    if (file.GetSize() != 0) return;
+    file.Write(0, ScanOutput::kPartialSignature);
+    file.Truncate(kEncodedNpyHeaderBytes);
   }
 
   void AppendRow(std::string_view row) {
@@ -65,7 +67,7 @@ uint64_t RemoveSupersededRows(ScanOutput& output, const TableInfo& info, OutputA
   const SupersededRecords& superseded = output.GetSupersededRecords();
   uint64_t row_count = output.GetRecordCount();
   if (superseded.restart_indexes.empty()) return row_count;
-  output.RemoveCheckpoint();
+  output.InvalidateCheckpoint();
   const auto is_superseded = [&](const char* id, uint64_t row) {
     std::array<uint64_t, protocol::kMaxIdWordCount> words{};
     std::memcpy(words.data(), id, info.schema.id_bytes);

@@ -57,9 +57,10 @@ became an error. Those changes were not tested separately.
 ## How the parts of a dump agree on a cut
 
 Each part rewrites `PATH.partN.status` ten times a second. Part 0 reads all of them, and the others read that of part 0. A status counts only once
-it has been seen to change. These files, `PATH.cut` and the checkpoint of a dump each hold a checksum, a varint size and a record of `src/bulk/dump`.
+it has been seen to change. These files, `PATH.cut` and the checkpoint of a dump each hold one record of `src/bulk/dump`.
 
 1. A part whose bases are complete reports a random *ready ID*, which changes whenever a slot needs a new base.
 2. Part 0 reads all ready IDs, takes a cut between two equal reads of the catalog, and writes both to `PATH.cut`.
 3. A part *covers* the cut if it still has that ready ID and can read its streams up to the cut. Unless all do, step 2 repeats.
-4. Each part appends every key's last change. The other parts sync and rename their files, and then part 0 does.
+4. Each part appends every key's last change. The other parts sync and rename their files. Part 0 removes their checkpoints, and then renames its own.
+5. If a part is restarted during step 4, all [resume from their checkpoints](../../bugs/backups/killed-part-fails-whole-dump.md), and step 1 repeats.

@@ -22,34 +22,73 @@ constexpr std::chrono::milliseconds kInterruptCheckInterval(50);
 constexpr std::chrono::milliseconds kCatalogCheckInterval(500);
 constexpr int kMaxCutCount = 100;
 
+// If an earlier run of this part has published its file, waits for part 0. Returns the part's
+// result if the dump is then complete. If part 0 has abandoned that cut, the file becomes partial
+// again.
+//
+// Part 0 removes the checkpoint of every part before it publishes the manifest. So no manifest
+// names a file that still has its checkpoint while part 0 is before a cut.
+std::optional<DumpResult> ResolvePublishedFile(Client& client, const DumpOptions& options,
+                                               const DumpPlan& plan) {
+  if (options.part.index == 0) return std::nullopt;
+  const std::filesystem::path stem = plan.GetStem(options.part.index);
+  const std::optional<uint64_t> file_id = PartOutput::ReadFileId(stem);
+  if (!file_id) return std::nullopt;
+  const std::filesystem::path path = MakePartPath(options.path, options.part.index, *file_id);
+  if (!exists(path)) return std::nullopt;
+  File file = File::OpenLocked(path);
+  StatusBoard board(client, options, plan.GetSourceId());
+  const DumpResult result = board.GetOwnStatus().result = board.ReadOwnStatus().result;
+  const PartStatus& first = board.GetWatchedStatuses().front();
+  while (first.heartbeat == 0 || first.stage == kFinishing) {
+    if (board.HasFirstPartEnded() && plan.IsPartOfOutput(*file_id)) {
+      PartOutput::RemoveTemporaryFiles(stem);
+      board.RemoveFiles();
+      return result;
+    }
+    if (client.IsInterrupted()) ThrowError("the dump was interrupted");
+    BatchAccess::SleepUntil(client, BatchAccess::GetTime(client) + kInterruptCheckInterval);
+    board.ExchangeStatuses();
+  }
+  if (PartOutput::ReadFileId(stem) == file_id) {
+    SLOTKV_PROBE("dump.part_file_is_withdrawn");
+    PartOutput::WithdrawFile(stem, file);
+  }
+  return std::nullopt;
+}
+
 // One part of a dump. Once every part is ready, part 0 takes a cut. If a part cannot cover it, they
 // all continue and part 0 takes another. Otherwise the other parts publish their files, and then
 // part 0 publishes its own, which has the manifest.
 class DumpRun {
  public:
-  DumpRun(Client& client, const DumpOptions& options)
+  DumpRun(Client& client, const DumpOptions& options, const DumpPlan& plan)
       : client_(client),
         options_(options),
-        plan_(client, options),
-        output_(plan_.GetStem(), ListSlots(options.part, BatchAccess::GetSlotCount(client)),
-                plan_.GetSourceId(), plan_.GetPreviousDump(), options,
-                client.CreateWriteId().nonce),
-        capture_(client, output_, options),
-        board_(client, options, plan_.GetSourceId()) {}
+        plan_(plan),
+        board_(client, options, plan_.GetSourceId()),
+        output_(plan_.GetStem(options.part.index),
+                ListSlots(options.part, BatchAccess::GetSlotCount(client)), plan_.GetSourceId(),
+                plan_.GetPreviousDump(), options, client.CreateWriteId().nonce),
+        capture_(client, output_, options) {}
 
-  DumpResult Execute() {
+  // Returns nullopt if another part was restarted after the cut. A new run must then resume from
+  // the checkpoint, for a later cut.
+  std::optional<DumpResult> Execute() {
     try {
-      options_.part.index == 0 ? RunFirstPart() : RunOtherPart();
+      if (!(options_.part.index == 0 ? RunFirstPart() : RunOtherPart())) return std::nullopt;
     } catch (const std::exception& error) {
       board_.PublishFailure(error.what());
       throw;
     }
     board_.RemoveFiles();
+    PartOutput::RemoveTemporaryFiles(plan_.GetStem(options_.part.index));
     return status_.result;
   }
 
  private:
-  void RunFirstPart() {
+  // This, FinishDump() and RunOtherPart() return whether the dump is complete.
+  bool RunFirstPart() {
     for (int cut_count = 1;; ++cut_count) {
       status_.stage = kCapturing;
       SharedCut cut{.cut_id = client_.CreateWriteId().nonce};
@@ -98,7 +137,7 @@ class DumpRun {
     return std::ranges::count(statuses, kCapturing, &PartStatus::stage) == 0;
   }
 
-  void FinishDump(const SharedCut& cut, std::vector<protocol::TableRecord> tables) {
+  bool FinishDump(const SharedCut& cut, std::vector<protocol::TableRecord> tables) {
     status_.stage = kFinishing;
     PartSummary summary{ReduceChanges(cut), plan_.MakeManifest(std::move(tables))};
     Manifest& manifest = *summary.manifest;
@@ -108,19 +147,31 @@ class DumpRun {
       const auto index = static_cast<uint32_t>(manifest.other_parts.size() + 1);
       while (other.stage == kAtCut) WaitForOtherParts();
       if (other.stage != kFinishing) {
-        ThrowError("part {} of the dump was restarted after the cut; repeat the command", index);
+        if (!options_.is_cut_due) return false;
+        ThrowError(
+            "part {} of the dump was restarted after the cut. To take a later cut, repeat the "
+            "command with --resume.",
+            index);
       }
       manifest.other_parts.push_back(
-          {plan_.GetPartPath(index, other.file_id).filename(), other.file_id});
+          {MakePartPath(options_.path, index, other.file_id).filename(), other.file_id});
       manifest.last_row_table_id = std::max(manifest.last_row_table_id, other.last_row_table_id);
       result.record_count += other.result.record_count;
       result.byte_count += other.result.byte_count;
       result.new_base_count += other.result.new_base_count;
     }
+    result.byte_count += output_.FinishFile(summary);
     const std::vector<std::filesystem::path> replaced_paths = plan_.PrepareReplacement();
-    result.byte_count += output_.Publish(summary, options_.path);
+    if (client_.IsInterrupted()) ThrowError("the dump was interrupted");
+    // See ResolvePublishedFile().
+    for (uint32_t index = 1; index < options_.part.count; ++index) {
+      PartOutput::RemoveCheckpoint(plan_.GetStem(index));
+    }
+    if (options_.part.count > 1) SyncParentDirectory(options_.path);
+    output_.Publish(options_.path);
     for (const std::filesystem::path& path : replaced_paths) remove(path);
     ReportOutcome(manifest);
+    return true;
   }
 
   void ReportOutcome(const Manifest& manifest) const {
@@ -136,7 +187,7 @@ class DumpRun {
         manifest.table_references.empty() ? "" : ", or it lacks a selected table's version"));
   }
 
-  void RunOtherPart() {
+  bool RunOtherPart() {
     const PartStatus& first = board_.GetWatchedStatuses().front();
     const auto is_first_part_at = [&](PartStatus::Stage stage) {
       return first.cut_id == status_.cut_id && first.stage == stage;
@@ -154,16 +205,16 @@ class DumpRun {
     }
     status_.file_id = output_.GetFileId();
     status_.last_row_table_id = output_.GetLastRowTableId();
-    status_.result.byte_count = output_.Publish(
-        {ReduceChanges(*cut)}, plan_.GetPartPath(options_.part.index, status_.file_id));
-    status_.stage = kFinishing;
     status_.ready_id = 0;
+    status_.result.byte_count = output_.FinishFile({ReduceChanges(*cut)});
+    output_.Publish(MakePartPath(options_.path, options_.part.index, status_.file_id));
+    status_.stage = kFinishing;
     while (!board_.HasFirstPartEnded()) {
-      if (!is_first_part_at(kFinishing)) {
-        ThrowError("part 0 of the dump was restarted after the cut; repeat the command");
-      }
+      // Part 0 may have finished, and begun another dump to the same path.
+      if (!is_first_part_at(kFinishing)) return plan_.IsPartOfOutput(status_.file_id);
       WaitForOtherParts();
     }
+    return true;
   }
 
   void AdvanceCapture() {
@@ -190,6 +241,7 @@ class DumpRun {
 
   std::vector<SlotSummary> ReduceChanges(const SharedCut& cut) {
     SendHeartbeat();
+    if (options_.part.count > 1) output_.SaveCheckpoint();
     auto summaries = output_.ReduceChanges(cut.positions, [this] { SendHeartbeat(); });
     for (const auto& [position, chain] : summaries) {
       if (!chain) continue;
@@ -216,10 +268,10 @@ class DumpRun {
 
   Client& client_;
   const DumpOptions& options_;
-  const DumpPlan plan_;
+  const DumpPlan& plan_;
+  StatusBoard board_;
   PartOutput output_;
   PartCapture capture_;
-  StatusBoard board_;
   PartStatus& status_ = board_.GetOwnStatus();
   Instant catalog_check_time_ = Instant::min();
   Instant interrupt_check_time_ = Instant::min();
@@ -228,7 +280,13 @@ class DumpRun {
 }  // namespace
 
 DumpResult ExecuteDump(Client& client, const DumpOptions& options) {
-  return DumpRun(client, options).Execute();
+  const DumpPlan plan(client, options);
+  for (DumpOptions run_options = options;; run_options.should_resume = true) {
+    std::optional<DumpResult> result = ResolvePublishedFile(client, run_options, plan);
+    if (!result) result = DumpRun(client, run_options, plan).Execute();
+    if (result) return *result;
+    options.reporter.on_notice("Another part was restarted after the cut; taking a later one.");
+  }
 }
 
 }  // namespace slotkv::bulk

@@ -1,5 +1,8 @@
 #include "bulk/dump/dump_plan.h"
 
+#include <fmt/format.h>
+#include <unistd.h>
+
 #include <algorithm>
 
 #include "base/checksum.h"
@@ -25,6 +28,43 @@ std::optional<StoredDump> TryOpenDump(const std::filesystem::path& path) {
   }
 }
 
+// Returns the other files in the directory of `dump` that have its header and its size.
+std::vector<std::filesystem::path> ListManifestCopies(const StoredDump& dump) {
+  const std::filesystem::path path = absolute(dump.GetPath());
+  const std::string header = EncodeFileHeader(kDumpVersion, dump.GetDumpId());
+  const uintmax_t size = file_size(path);
+  std::vector<std::filesystem::path> paths;
+  for (const auto& entry : std::filesystem::directory_iterator(path.parent_path())) {
+    std::error_code error;
+    if (entry.path() == path || entry.is_symlink(error) || entry.file_size(error) != size) continue;
+    if (access(entry.path().c_str(), R_OK) != 0 ||
+        ReadFilePrefix(entry.path(), header.size()) == header) {
+      paths.push_back(entry.path());
+    }
+  }
+  return paths;
+}
+
+// The nodes refuse to publish such a version, and a restored cluster has no jobs.
+void MarkUnfinishedImports(protocol::CatalogReply& catalog) {
+  for (const protocol::JobRecord& job : catalog.jobs) {
+    const auto table = std::ranges::find(catalog.tables, job.table_id, &TableRecord::id);
+    if (table != catalog.tables.end() && table->IsServed() && !table->IsPublished()) {
+      table->state = protocol::TableState::kImporting;
+    }
+  }
+}
+
+// Returns whether a job of an unpublished version has ended between the two reads.
+bool HasImportEnded(const protocol::CatalogReply& before, const protocol::CatalogReply& after) {
+  return std::ranges::any_of(after.ended_jobs, [&](const protocol::EndedJob& job) {
+    if (job.end_version <= before.version) return false;
+    const auto table = std::ranges::find(after.tables, job.table_id, &TableRecord::id);
+    return table != after.tables.end() && table->state == protocol::TableState::kLive &&
+           !table->IsPublished();
+  });
+}
+
 }  // namespace
 
 DumpPlan::DumpPlan(Client& client, const DumpOptions& options)
@@ -44,7 +84,12 @@ DumpPlan::DumpPlan(Client& client, const DumpOptions& options)
       ThrowError("{} is of another cluster: it has the cluster ID {:?}; expected {:?}",
                  options.previous_path->string(), manifest.cluster_id, client.GetClusterId());
     }
-    if (table_references_.empty()) table_references_ = manifest.table_references;
+    if (table_references_.empty() && !manifest.table_references.empty()) {
+      table_references_ = manifest.table_references;
+      options.reporter.on_notice(fmt::format("Like {}, the increment has only the tables {}.",
+                                             options.previous_path->string(),
+                                             fmt::join(table_references_, ", ")));
+    }
   }
   std::ranges::sort(table_references_);
   if (HasSelection()) ReadCatalog();
@@ -65,21 +110,33 @@ Manifest DumpPlan::MakeManifest(std::vector<TableRecord> tables) const {
 }
 
 protocol::CatalogReply DumpPlan::ReadCatalog() const {
-  if (!HasSelection()) return client::ReadCatalog(client_);
-  std::vector<TableRecord> tables;
+  if (!HasSelection()) {
+    protocol::CatalogReply catalog = client::ReadCatalog(client_, {.includes_jobs = true});
+    MarkUnfinishedImports(catalog);
+    return catalog;
+  }
+  protocol::CatalogReply selection{.version = UINT64_MAX};
+  std::vector<TableRecord>& tables = selection.tables;
   for (const std::string& text : table_references_) {
     const protocol::TableReference reference = protocol::ParseTableReference(text);
-    const protocol::CatalogReply reply = client::ReadTablesOfName(client_, reference.name);
+    client::ValidateTableName(reference.name);
+    protocol::CatalogReply reply = client::ReadCatalog(
+        client_, {.name = std::string(reference.name), .includes_jobs = reference.table_id != 0});
+    MarkUnfinishedImports(reply);
+    selection.version = std::min(selection.version, reply.version);
+    std::ranges::copy_if(
+        reply.ended_jobs, std::back_inserter(selection.ended_jobs),
+        [&](const protocol::EndedJob& job) { return job.table_id == reference.table_id; });
     const TableRecord* const table = client::FindServedTable(reply, reference.table_id);
     client::OpenRecord(client_, text, table);
     if (std::ranges::count(tables, table->id, &TableRecord::id) == 0) tables.push_back(*table);
   }
   std::ranges::sort(tables, {}, &TableRecord::id);
-  return {.tables = std::move(tables)};
+  return selection;
 }
 
 // A table's state, its `switch_version` and `last_table_id` only increase. So if two reads are
-// equal, the catalog had those tables at every time between them.
+// equal and no import has ended, the catalog had those tables at every time between them.
 CatalogCut DumpPlan::TakeCatalogCut() const {
   const Instant deadline = BatchAccess::GetTime(client_) + BatchAccess::GetDefaultTimeout(client_);
   for (protocol::CatalogReply before = ReadCatalog();;) {
@@ -88,7 +145,8 @@ CatalogCut DumpPlan::TakeCatalogCut() const {
       ThrowError("{}. To continue, repeat the command with --resume.", result.message);
     }
     protocol::CatalogReply after = ReadCatalog();
-    if ((before.tables == after.tables && before.last_table_id == after.last_table_id) ||
+    if ((before.tables == after.tables && before.last_table_id == after.last_table_id &&
+         !HasImportEnded(before, after)) ||
         SLOTKV_PLANTED_BUG("dump_catalog_of_another_time")) {
       return {std::move(result.cut), std::move(before.tables)};
     }
@@ -101,21 +159,36 @@ CatalogCut DumpPlan::TakeCatalogCut() const {
   }
 }
 
-std::filesystem::path DumpPlan::GetStem() const {
-  if (options_.part.index == 0) return options_.path;
-  return AppendSuffix(options_.path, fmt::format(".part{}", options_.part.index));
+std::filesystem::path DumpPlan::GetStem(uint32_t part_index) const {
+  if (part_index == 0) return options_.path;
+  return AppendSuffix(options_.path, fmt::format(".part{}", part_index));
 }
 
-std::filesystem::path DumpPlan::GetPartPath(uint32_t part_index, uint64_t file_id) const {
-  return AppendSuffix(options_.path, fmt::format(".part{}.{:016x}", part_index, file_id));
+bool DumpPlan::IsPartOfOutput(uint64_t file_id) const {
+  const std::optional<StoredDump> dump = TryOpenDump(options_.path);
+  return dump &&
+         std::ranges::count(dump->GetManifest().other_parts, file_id, &PartFile::file_id) > 0;
 }
 
 std::vector<std::filesystem::path> DumpPlan::PrepareReplacement() const {
   CheckOutputPath(options_.path, options_.should_overwrite);
   std::vector<std::filesystem::path> paths;
   const std::optional<StoredDump> replaced = TryOpenDump(options_.path);
-  for (uint32_t index = 1; replaced && index < replaced->GetPartCount(); ++index) {
-    paths.push_back(replaced->GetPartPath(index));
+  if (!replaced || replaced->GetPartCount() == 1) return paths;
+  const std::vector<std::filesystem::path> copies = ListManifestCopies(*replaced);
+  for (uint32_t index = 1; index < replaced->GetPartCount(); ++index) {
+    const uint64_t file_id = replaced->GetManifest().other_parts[index - 1].file_id;
+    const std::filesystem::path path = MakePartPath(options_.path, index, file_id);
+    const auto lacks_own_part = [&](const std::filesystem::path& copy) {
+      return !is_regular_file(symlink_status(MakePartPath(copy, index, file_id)));
+    };
+    if (!exists(path)) continue;
+    if (const auto copy = std::ranges::find_if(copies, lacks_own_part); copy != copies.end()) {
+      options_.reporter.on_notice(
+          fmt::format("Keeping {}: {} needs it.", path.string(), copy->filename().string()));
+    } else {
+      paths.push_back(path);
+    }
   }
   return paths;
 }

@@ -23,14 +23,16 @@ class DumpPlan {
   Manifest MakeManifest(std::vector<protocol::TableRecord> tables) const;  // Without the parts.
 
   bool HasSelection() const { return !table_references_.empty(); }
-  // Returns the selected tables, or all without a selection, in order of ID.
+  // Returns the selected tables, or all without a selection, in order of ID. An unpublished version
+  // that has a job is kImporting.
   protocol::CatalogReply ReadCatalog() const;
   CatalogCut TakeCatalogCut() const;
 
-  std::filesystem::path GetStem() const;  // Of this part's temporary files.
-  // Each name has `file_id`, so that no part replaces one of an earlier dump.
-  std::filesystem::path GetPartPath(uint32_t part_index, uint64_t file_id) const;
-  // Checks that the dump may take its path, and returns the other parts of the dump that has it.
+  std::filesystem::path GetStem(uint32_t part_index) const;  // Of a part's temporary files.
+  // Returns whether the output path has a complete dump, one of whose parts has `file_id`.
+  bool IsPartOfOutput(uint64_t file_id) const;
+  // Checks that the dump may take its path. Returns those parts of the dump that has it which are
+  // named after that path, unless a copy of its manifest in the same directory needs them.
   std::vector<std::filesystem::path> PrepareReplacement() const;
 
  private:

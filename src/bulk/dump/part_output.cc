@@ -13,6 +13,35 @@
 namespace slotkv::bulk {
 namespace {
 
+constexpr std::string_view kPartialSuffix = ".partial";
+constexpr std::string_view kSpoolSuffix = ".spool";
+constexpr std::string_view kCheckpointSuffix = ".checkpoint";
+constexpr std::string_view kNewCheckpointSuffix = ".checkpoint.tmp";
+
+// Throws unless a dump has written each temporary file that exists. Returns `stem`.
+const std::filesystem::path& CheckTemporaryFiles(const std::filesystem::path& stem) {
+  constexpr size_t kLocatorPayloadOffset = kLocatorOffset + kBlockHeaderBytes;
+  constexpr size_t kPrefixBytes = kLocatorPayloadOffset + sizeof(uint64_t);
+  CheckRecordFile(AppendSuffix(stem, kCheckpointSuffix));
+  CheckRecordFile(AppendSuffix(stem, kNewCheckpointSuffix));
+  const std::filesystem::path spool_path = AppendSuffix(stem, kSpoolSuffix);
+  const std::string spool = ReadFilePrefix(spool_path, kPrefixBytes);
+  const std::optional<BlockType> spool_type = ParseFirstBlockType(spool_path, spool);
+  if (spool_type && spool_type != BlockType::kSpooledChunk) ThrowForeignFile(spool_path);
+
+  const std::filesystem::path partial_path = AppendSuffix(stem, kPartialSuffix);
+  const std::string partial = ReadFilePrefix(partial_path, kPrefixBytes);
+  const std::optional<BlockType> partial_type = ParseFirstBlockType(partial_path, partial);
+  if (partial.size() < kPrefixBytes) return stem;
+  // A finished file may be a dump of that name, unless the spool has the same file ID.
+  const bool is_finished = LoadFixed<uint64_t>(&partial[kLocatorPayloadOffset]) != 0;
+  if (partial_type != BlockType::kLocator ||
+      (is_finished && !spool.starts_with(partial.substr(0, kFileHeaderBytes)))) {
+    ThrowForeignFile(partial_path);
+  }
+  return stem;
+}
+
 void RestartBase(SlotCapture& capture) {
   capture.scanned_prefix_count = 0;
   capture.scan_cursor = {capture.GetSlot()};
@@ -24,10 +53,10 @@ void RestartBase(SlotCapture& capture) {
 PartOutput::PartOutput(const std::filesystem::path& stem, std::span<const SlotId> slots,
                        uint64_t source_id, const StoredDump* previous, const DumpOptions& options,
                        uint64_t new_file_id)
-    : checkpoint_path_(AppendSuffix(stem, ".checkpoint")),
+    : checkpoint_path_(AppendSuffix(CheckTemporaryFiles(stem), kCheckpointSuffix)),
       is_increment_(previous != nullptr),
-      part_file_(AppendSuffix(stem, ".partial")),
-      spool_file_(AppendSuffix(stem, ".spool")) {
+      part_file_(AppendSuffix(stem, kPartialSuffix)),
+      spool_file_(AppendSuffix(stem, kSpoolSuffix)) {
   if (exists(checkpoint_path_)) {
     const std::optional<std::string> problem =
         options.should_resume ? LoadCheckpoint(slots, source_id)
@@ -53,6 +82,26 @@ PartOutput::PartOutput(const std::filesystem::path& stem, std::span<const SlotId
   }
   if (previous == nullptr || previous->GetManifest().table_references.empty()) return;
   state_.table_ids = ListTableIds(previous->GetManifest().tables);
+}
+
+std::optional<uint64_t> PartOutput::ReadFileId(const std::filesystem::path& stem) {
+  const auto state = ReadRecordFile<State>(AppendSuffix(stem, kCheckpointSuffix));
+  return state ? std::optional(state->part_file.file_id) : std::nullopt;
+}
+
+void PartOutput::WithdrawFile(const std::filesystem::path& stem, File& file) {
+  file.Rename(AppendSuffix(CheckTemporaryFiles(stem), kPartialSuffix));
+}
+
+void PartOutput::RemoveCheckpoint(const std::filesystem::path& stem) {
+  remove(AppendSuffix(stem, kCheckpointSuffix));
+}
+
+// The lock of the spool keeps another run from creating the others anew, so it is the last.
+void PartOutput::RemoveTemporaryFiles(const std::filesystem::path& stem) {
+  for (const std::string_view suffix : {kCheckpointSuffix, kNewCheckpointSuffix, kSpoolSuffix}) {
+    remove(AppendSuffix(stem, suffix));
+  }
 }
 
 uint64_t PartOutput::CountRecords() const {
@@ -153,12 +202,8 @@ std::vector<SlotSummary> PartOutput::ReduceChanges(std::span<const StreamPositio
   return summaries;
 }
 
-uint64_t PartOutput::Publish(const PartSummary& summary, const std::filesystem::path& path) {
+uint64_t PartOutput::FinishFile(const PartSummary& summary) {
   FinishPartFile(part_file_, summary);
-  // The lock of the partial file keeps another run from creating these anew.
-  remove(checkpoint_path_);
-  remove(spool_file_.GetFile().GetPath());
-  part_file_.GetFile().Rename(path);
   return part_file_.GetState().size;
 }
 

@@ -33,10 +33,17 @@ struct SlotCapture {
 // Every method throws an error that names the cause.
 class PartOutput {
  public:
-  // Locks the files. It resumes only from a checkpoint of the same `source_id`. `previous` may be
-  // null.
+  // Locks the files, and refuses any that no dump has written. It resumes only from a checkpoint of
+  // the same `source_id`. `previous` may be null.
   PartOutput(const std::filesystem::path& stem, std::span<const SlotId> slots, uint64_t source_id,
              const StoredDump* previous, const DumpOptions& options, uint64_t new_file_id);
+
+  // Returns the ID of the part's file by the checkpoint of `stem`, or nullopt without one.
+  static std::optional<uint64_t> ReadFileId(const std::filesystem::path& stem);
+  // Makes the published `file` the partial file of `stem` again.
+  static void WithdrawFile(const std::filesystem::path& stem, File& file);
+  static void RemoveCheckpoint(const std::filesystem::path& stem);
+  static void RemoveTemporaryFiles(const std::filesystem::path& stem);  // Except the partial file.
 
   uint64_t GetFileId() const { return part_file_.GetState().file_id; }
   protocol::TableId GetLastRowTableId() const { return state_.last_row_table_id; }
@@ -59,8 +66,9 @@ class PartOutput {
   // Requires: every slot covers `cut`.
   std::vector<SlotSummary> ReduceChanges(std::span<const StreamPosition> cut,
                                          absl::FunctionRef<void()> on_chunk);
-  // Completes the part, durably renames it to `path`, and returns its size.
-  uint64_t Publish(const PartSummary& summary, const std::filesystem::path& path);
+  uint64_t FinishFile(const PartSummary& summary);  // Returns its size.
+  // Durably renames the finished file. The checkpoint and the spool remain.
+  void Publish(const std::filesystem::path& path) { part_file_.GetFile().Rename(path); }
 
  private:
   struct State {
@@ -81,7 +89,7 @@ class PartOutput {
   std::optional<std::string> LoadCheckpoint(std::span<const SlotId> slots, uint64_t source_id);
   bool AdmitKey(std::string_view key);  // Returns whether the dump includes it.
 
-  const std::filesystem::path checkpoint_path_;
+  const std::filesystem::path checkpoint_path_;  // Its initializer checks all temporary files.
   const bool is_increment_;
   BlockWriter part_file_;
   BlockWriter spool_file_;

@@ -18,6 +18,10 @@ constexpr std::string_view kCutSuffix = ".cut";
 
 StatusBoard::StatusBoard(Client& client, const DumpOptions& options, uint64_t source_id)
     : client_(client), options_(options), own_status_{.source_id = source_id} {
+  if (options.part.count > 1) {
+    CheckRecordFile(GetStatusPath(options.part.index));
+    if (options.part.index == 0) CheckRecordFile(AppendSuffix(options.path, kCutSuffix));
+  }
   for (uint32_t index = 0; index < options.part.count; ++index) {
     if ((index == 0) == (options.part.index == 0)) continue;
     const PartStatus status =
@@ -25,6 +29,10 @@ StatusBoard::StatusBoard(Client& client, const DumpOptions& options, uint64_t so
     heartbeats_.push_back({index, status.heartbeat, BatchAccess::GetTime(client)});
   }
   watched_statuses_.resize(heartbeats_.size());
+}
+
+PartStatus StatusBoard::ReadOwnStatus() const {
+  return ReadRecordFile<PartStatus>(GetStatusPath(options_.part.index)).value_or(PartStatus{});
 }
 
 bool StatusBoard::HasFirstPartEnded() const { return !exists(GetStatusPath(0)); }

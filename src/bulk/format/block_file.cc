@@ -40,6 +40,13 @@ std::string EncodeBlockHeader(uint64_t file_id, uint64_t offset, BlockType type,
       BlockHeader{type, static_cast<uint32_t>(payload.size()), ComputeChecksum(payload, seed)}));
 }
 
+std::optional<BlockType> ParseFirstBlockType(const std::filesystem::path& path,
+                                             std::string_view prefix) {
+  if (!MatchesSignature(prefix, kMagic)) ThrowForeignFile(path);
+  if (prefix.size() < kFileHeaderBytes + sizeof(BlockType)) return std::nullopt;
+  return LoadFixed<BlockType>(&prefix[kFileHeaderBytes]);
+}
+
 BlockReader::BlockReader(const std::filesystem::path& path) : file_(path, O_RDONLY) {
   const std::string header = file_.Read(0, std::min<uint64_t>(file_.GetSize(), kFileHeaderBytes));
   if (!kMagic.starts_with(header.substr(0, kMagic.size()))) {

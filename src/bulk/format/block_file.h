@@ -2,6 +2,7 @@
 // Every function throws an error that names the file and the damage.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -29,6 +30,11 @@ std::string EncodeFileHeader(uint64_t version, uint64_t file_id);
 // Returns the bytes that precede `payload` in a block that begins at `offset` of the file.
 std::string EncodeBlockHeader(uint64_t file_id, uint64_t offset, BlockType type,
                               std::string_view payload);
+
+// Returns the type of the first block of a file that begins with `prefix`, or nullopt if that ends
+// earlier. Throws ThrowForeignFile() for `path` if no file of a dump begins so.
+std::optional<BlockType> ParseFirstBlockType(const std::filesystem::path& path,
+                                             std::string_view prefix);
 
 class BlockReader {
  public:

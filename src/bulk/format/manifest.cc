@@ -42,6 +42,11 @@ std::vector<protocol::TableId> ListTableIds(std::span<const protocol::TableRecor
   return table_ids;
 }
 
+std::filesystem::path MakePartPath(const std::filesystem::path& path, uint32_t part_index,
+                                   uint64_t file_id) {
+  return AppendSuffix(path, fmt::format(".part{}.{:016x}", part_index, file_id));
+}
+
 void BeginPartFile(BlockWriter& file, uint64_t file_id) {
   file.Restart(file_id);
   file.AppendBlock(BlockType::kLocator, AsBytes(uint64_t{0}));
@@ -82,8 +87,10 @@ StoredDump::StoredDump(std::filesystem::path path)
 
 std::filesystem::path StoredDump::GetPartPath(uint32_t part_index) const {
   if (part_index == 0) return path_;
-  return (is_symlink(path_) ? weakly_canonical(path_) : path_).parent_path() /
-         manifest_.other_parts[part_index - 1].name;
+  const std::filesystem::path path = is_symlink(path_) ? weakly_canonical(path_) : path_;
+  const PartFile& part = manifest_.other_parts[part_index - 1];
+  std::filesystem::path own_path = MakePartPath(path, part_index, part.file_id);
+  return exists(own_path) ? own_path : path.parent_path() / part.name;
 }
 
 std::shared_ptr<const BlockReader> StoredDump::OpenFileOfSlot(SlotId slot) {

@@ -66,6 +66,11 @@ struct PartSummary {
 
 std::vector<protocol::TableId> ListTableIds(std::span<const protocol::TableRecord> tables);
 
+// Returns the name that a dump to `path` gives to another part than 0. It has `file_id`, so that no
+// part replaces one of an earlier dump.
+std::filesystem::path MakePartPath(const std::filesystem::path& path, uint32_t part_index,
+                                   uint64_t file_id);
+
 // Restarts `file` with a locator that marks it as incomplete.
 void BeginPartFile(BlockWriter& file, uint64_t file_id);
 // Appends `summary`, points the locator to it, and syncs `file`.
@@ -83,6 +88,7 @@ class StoredDump {
   }
   const Manifest& GetManifest() const { return manifest_; }
   uint32_t GetPartCount() const { return manifest_.other_parts.size() + 1; }
+  // Prefers a file that is named after GetPath() to the one that the manifest names.
   std::filesystem::path GetPartPath(uint32_t part_index) const;
 
   // Each requires: `slot` is below the manifest's `slot_count`.

@@ -1,5 +1,7 @@
 #include "bulk/restore/record_source.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <list>
 
@@ -36,6 +38,24 @@ void CheckOrder(const StoredDump* previous, const StoredDump& dump) {
   }
 }
 
+// Returns what `dump` selects and its increment `last` does not, or "".
+std::string DescribeOmission(const StoredDump& dump, const StoredDump& last) {
+  const std::vector<std::string>& references = last.GetManifest().table_references;
+  if (references.empty()) return "";
+  std::string omitted = dump.GetManifest().table_references.empty() ? "the whole cluster" : "";
+  for (const protocol::TableRecord& table : dump.GetManifest().tables) {
+    const std::string& name = table.definition.name;
+    const auto has_name = [&](const auto& other) { return other.definition.name == name; };
+    if (omitted.empty() && std::ranges::none_of(last.GetManifest().tables, has_name)) {
+      omitted = "the table " + name;
+    }
+  }
+  if (omitted.empty()) return "";
+  return fmt::format("{} has {}, but its increment {} has only the tables {}",
+                     dump.GetPath().string(), omitted, last.GetPath().string(),
+                     fmt::join(references, ", "));
+}
+
 // Merges each slot of a dump with its increments. The slots of one *group* take turns, so that the
 // writes in flight go to many nodes even if slots are large.
 class MergingSource final : public RecordSource {
@@ -54,6 +74,11 @@ class MergingSource final : public RecordSource {
     description_.dump_id = dumps_.front().GetDumpId();
     description_.tables = manifest.tables;
     description_.has_only_tables = !manifest.table_references.empty();
+    for (const StoredDump& dump : dumps_) {
+      if (description_.omission.empty()) {
+        description_.omission = DescribeOmission(dump, dumps_.front());
+      }
+    }
     slots_ = ListSlots(part, manifest.slot_count);
   }
 

@@ -26,6 +26,8 @@ class RecordSource {
     std::vector<protocol::TableRecord> tables;  // In any state, in order of ID.
     protocol::TableId last_row_table_id = 0;    // No row key of any part has a higher one.
     bool has_only_tables = false;               // Whether the dump was limited to `tables`.
+    // Unless it is empty, it says what the last increment lacks of an earlier file's selection.
+    std::string omission;
   };
 
   virtual ~RecordSource() = default;

@@ -32,6 +32,11 @@ RestoreInput::RestoreInput(const RestoreOptions& options)
     : source_(OpenRecordSource(options.paths, options.part, options.reporter)),
       has_selection_(!options.tables.empty() || source_->GetDescription().has_only_tables),
       input_id_(std::max<uint64_t>(source_->GetDescription().dump_id, 1)) {
+  if (const std::string& omission = source_->GetDescription().omission;
+      options.tables.empty() && !omission.empty()) {
+    ThrowError("{}; select those with --table, or omit the increments that lack the rest",
+               omission);
+  }
   // In order of ID, each table can keep its ID.
   for (const TableRecord& table : source_->GetDescription().tables) {
     key_classes_.try_emplace(table.id, kSkippedKey);

@@ -120,11 +120,21 @@ Decision Authorizer::FilterCatalogReply(const protocol::CatalogRequest& request,
     if (decision == kRetry) result = kRetry;
     return decision != kAllow;
   };
-  std::erase_if(reply.jobs, [&](const auto& job) { return is_hidden(job.table_id, job.name); });
+  // A dump needs to know which of its tables have imports.
+  const auto get_readable_id = [&](TableId table_id) {
+    return table_id != 0 && AuthorizeTable(table_id, kRead, kDeny) == kAllow ? table_id : 0;
+  };
+  for (protocol::JobRecord& job : reply.jobs) {
+    if (is_hidden(job.table_id, job.name)) job = {.table_id = get_readable_id(job.table_id)};
+  }
+  std::erase(reply.jobs, protocol::JobRecord{});
   // A job needs the count and the versions of these, and the outcome of its own token.
   for (protocol::EndedJob& job : reply.ended_jobs) {
     if (!is_hidden(job.table_id, "")) continue;
-    job = {.token = job.token, .end_version = job.end_version, .is_finished = job.is_finished};
+    job = {.token = job.token,
+           .table_id = get_readable_id(job.table_id),
+           .end_version = job.end_version,
+           .is_finished = job.is_finished};
   }
   return result;
 }

@@ -63,6 +63,6 @@ def read_synced_bytes(checkpoint_path: pathlib.Path) -> int:
     """Returns the size of the partial file by the checkpoint of a dump, or 0 without one."""
     if not checkpoint_path.exists():
         return 0
-    stream = io.BytesIO(checkpoint_path.read_bytes()[8:])
+    stream = io.BytesIO(checkpoint_path.read_bytes()[16:])
     _record_bytes, _source_id, _file_id, synced_bytes = (read_varint(stream) for _ in range(4))
     return synced_bytes

@@ -218,7 +218,11 @@ TEST_F(NamedCredentialTest, CatalogCommandNeedsToAdministerEachOfItsTables) {
 
 TEST_F(NamedCredentialTest, CatalogReplyOmitsOtherTablesAndJobs) {
   protocol::CatalogReply reply{
-      .jobs = {{1, kOwnTable}, {2, kReadableTable}, {3, 0, "tables ads/a"}, {4, 0, "tables b"}},
+      .jobs = {{1, kOwnTable},
+               {2, kReadableTable, "job", 9},
+               {3, 0, "tables ads/a"},
+               {4, 0, "tables b"},
+               {7, kHiddenTable}},
       .ended_jobs = {{5, kOwnTable, 1, 2, 7}, {6, kHiddenTable, 1, 2, 8, true}}};
   for (const auto& [table_id, table] : catalog_.GetTables()) reply.tables.push_back(table);
   const Authorizer authorizer(credential_, GetNode().tables.GetNames());
@@ -230,7 +234,8 @@ TEST_F(NamedCredentialTest, CatalogReplyOmitsOtherTablesAndJobs) {
   ASSERT_EQ(reply.tables.size(), 4);
   EXPECT_EQ(reply.tables.front().id, kReadableTable);
   EXPECT_EQ(reply.tables.back().restore_id, 0);
-  EXPECT_EQ(reply.jobs, (std::vector<protocol::JobRecord>{{1, kOwnTable}, {3, 0, "tables ads/a"}}));
+  EXPECT_EQ(reply.jobs, (std::vector<protocol::JobRecord>{
+                            {1, kOwnTable}, {0, kReadableTable}, {3, 0, "tables ads/a"}}));
   EXPECT_EQ(reply.ended_jobs,
             (std::vector<protocol::EndedJob>{{5, kOwnTable, 1, 2, 7}, {6, 0, 0, 0, 8, true}}));
 }

@@ -1,0 +1,21 @@
+# A part that was killed after the cut failed the whole dump
+
+**Found by** an independent model tester of backups.
+
+**Symptom.** All parts exited with 1, although the killed one was repeated. Those that had published their files had to scan everything again, and their files stayed forever.
+
+**Cause.** A part removed its checkpoint and spool when it published its file, before part 0 had published the manifest. No later cut was then possible.
+
+**Fix.** Each part saves a checkpoint at the cut, and keeps it and the spool. If a part is restarted, all resume from these for a later cut, and a published file becomes partial again.
+
+That renaming must never touch a file that a manifest names. Part 0 may have read a part's status just before the part was killed, and publish long afterwards. So a restarted part waits until it sees
+part 0 before a cut, or the dump complete.
+
+**Rejected.** Looking for the file in the manifest. The user may have moved that. Instead, part 0 removes all checkpoints before it publishes, so a checkpoint proves that no manifest names the file.
+
+**Remainder.** A dump whose cut Python's `take_cut()` has fixed fails instead of taking a later one; `resume=True` continues it without a new scan. If part 0 is killed between removing the
+checkpoints and its rename, the other parts scan again.
+
+**Cost.** One more checkpoint per part, and one more sync of the directory.
+
+**Test.** `test_part_that_is_killed_after_the_cut_is_repeated_alone` in `tests/integration/test_backup_files.py`, for part 0, a part that has published and one that has not.

@@ -1,0 +1,183 @@
+"""`dump` and `export` change only their own files, and a chain of dumps omits nothing silently."""
+
+import io
+import shutil
+import signal
+
+import numpy
+import pytest
+
+from harness.bulk import (ArrayFiles, connect_native_client, get_error, import_arrays,
+                          import_client_package, kill_process_when, make_rows, start_cli,
+                          write_values)
+from harness.programs import finish_process, format_flags, wait_until
+from harness.wire import read_varint
+
+IDS = numpy.arange(1000)
+ROWS = make_rows(len(IDS), 4)
+AT_CUT, FINISHING = 1, 2  # Of PartStatus::Stage.
+
+
+def start_part(cluster, path, index, count, *flags):
+    return start_cli(cluster, "dump", path, f"--part={index}/{count}", *flags)
+
+
+def dump_in_parts(cluster, path, *flags):
+    return [finish_process(process)
+            for process in [start_part(cluster, path, index, 2, *flags) for index in range(2)]]
+
+
+def read_files(directory):
+    return {path.name: path.read_bytes() for path in directory.iterdir()}
+
+
+def read_status(path, index):
+    """Returns the heartbeat, the stage and the ready ID of a part, or zeros."""
+    status_path = path.with_name(f"{path.name}.part{index}.status")
+    contents = status_path.read_bytes() if status_path.exists() else b""
+    if not contents:
+        return 0, 0, 0
+    stream = io.BytesIO(contents[16:])
+    _record_bytes, heartbeat, _source_id, stage, ready_id = (read_varint(stream) for _ in range(5))
+    return heartbeat, stage, ready_id
+
+
+@pytest.mark.parametrize("suffix", ["checkpoint", "checkpoint.tmp", "partial", "spool", "cut",
+                                    "part0.status"])
+def test_dump_refuses_a_foreign_file_with_a_temporary_name(shared_cluster, tmp_path, suffix):
+    write_values(shared_cluster, {b"key": b"value"})
+    foreign_path = tmp_path / f"model.{suffix}"
+    shared_cluster.run_cli("dump", foreign_path)
+    for contents in (foreign_path.read_bytes(), b"notes", bytes(1000)):
+        foreign_path.write_bytes(contents)
+        for flags in ([], ["--resume", "--overwrite"]):
+            error = get_error(shared_cluster, "dump", tmp_path / "model", "--part=0/2",
+                              "--timeout=2", *flags)
+            assert f"needs the name {foreign_path}" in error
+            assert read_files(tmp_path) == {foreign_path.name: contents}
+
+
+@pytest.mark.parametrize("name", ["rows.checkpoint", "rows.checkpoint.tmp", "rows.partial",
+                                  "ids.partial"])
+def test_export_refuses_a_foreign_file_with_a_temporary_name(shared_cluster, tmp_path, name):
+    import_arrays(shared_cluster, tmp_path, "exported", IDS, ROWS)
+    shutil.copy(ArrayFiles(tmp_path, "input").rows, tmp_path / name)
+    expected_files = read_files(tmp_path)
+    command = ["export", "--table=exported", "--overwrite", "--rows", tmp_path / "rows", "--ids"]
+    error = get_error(shared_cluster, *command, tmp_path / "ids")
+    assert f"needs the name {tmp_path / name}" in error
+    assert read_files(tmp_path) == expected_files
+    (tmp_path / name).unlink()
+    if name.startswith("rows"):
+        assert "is a temporary file" in get_error(shared_cluster, *command, tmp_path / name)
+
+
+@pytest.mark.parametrize("size", [0, 5, 40])
+def test_dump_replaces_its_own_torn_files(shared_cluster, tmp_path, size):
+    write_values(shared_cluster, {b"torn:%d" % index: b"value" for index in range(1000)})
+    path = tmp_path / "all.dump"
+    kill_process_when(start_cli(shared_cluster, "dump", path, "--max-rate=20"),
+                      (tmp_path / "all.dump.checkpoint").exists)
+    shutil.copy(tmp_path / "all.dump.checkpoint", tmp_path / "all.dump.checkpoint.tmp")
+    for name, contents in read_files(tmp_path).items():
+        (tmp_path / name).write_bytes(contents[:size])
+    shared_cluster.run_cli("dump", path, "--resume")
+    assert list(tmp_path.iterdir()) == [path]
+
+
+@pytest.mark.parametrize("case", ["copy is replaced", "original is replaced", "parts are copied"])
+def test_overwrite_keeps_the_parts_that_another_manifest_needs(shared_cluster, tmp_path, case):
+    write_values(shared_cluster, {b"key": b"value"})
+    kept_path, replaced_path = tmp_path / "monday.dump", tmp_path / "latest.dump"
+    source, copy = ((kept_path, replaced_path) if case == "copy is replaced"
+                    else (replaced_path, kept_path))
+    dump_in_parts(shared_cluster, source)
+    for path in list(tmp_path.iterdir()) if case == "parts are copied" else [source]:
+        shutil.copy(path, tmp_path / path.name.replace(source.name, copy.name))
+    dump_in_parts(shared_cluster, replaced_path, "--overwrite")
+    for path in kept_path, replaced_path:
+        shared_cluster.run_cli("restore", "--check", path)
+    assert len(list(tmp_path.iterdir())) == 4
+
+
+@pytest.mark.parametrize("killed_index", range(3))
+def test_part_that_is_killed_after_the_cut_is_repeated_alone(shared_cluster, tmp_path,
+                                                             killed_index):
+    write_values(shared_cluster, {b"part:%d" % index: b"value" for index in range(1000)})
+    path = tmp_path / "all.dump"
+    processes = {index: start_part(shared_cluster, path, index, 3) for index in (0, 2)}
+    wait_until(lambda: read_status(path, 0)[2] and read_status(path, 2)[2])
+    # Part 0 counts a status once it has seen it change.
+    for index in (2, 0, 0, 0):
+        heartbeat = read_status(path, index)[0]
+        wait_until(lambda: read_status(path, index)[0] != heartbeat)
+    processes[2].send_signal(signal.SIGSTOP)
+    processes[1] = start_part(shared_cluster, path, 1, 3)
+    wait_until(lambda: read_status(path, 1)[1] == AT_CUT)
+    processes[1].send_signal(signal.SIGSTOP)
+    processes[2].send_signal(signal.SIGCONT)
+    # Part 2 has then published its file, and part 1 has not.
+    kill_process_when(processes[killed_index], lambda: read_status(path, 2)[1] == FINISHING)
+    processes[killed_index] = start_part(shared_cluster, path, killed_index, 3, "--resume")
+    wait_until(lambda: read_status(path, killed_index)[1] not in (AT_CUT, FINISHING))
+    processes[1].send_signal(signal.SIGCONT)
+    for process in processes.values():
+        assert "Starting from the beginning" not in finish_process(process).stderr or (
+            process is processes[1] and killed_index == 1)
+    with connect_native_client(shared_cluster) as client:
+        key_count = len(list(client.scan_keys()))
+    assert b"has %d records" % key_count in shared_cluster.run_cli("restore", "--check",
+                                                                   path).stdout
+    assert len(list(tmp_path.iterdir())) == 3
+
+
+@pytest.mark.parametrize("first_flags, expected_omission", [
+    ([], "the whole cluster"), (["--table=items", "--table=users"], "the table users"),
+])
+def test_restore_refuses_a_chain_whose_increment_selects_less(shared_cluster, tmp_path,
+                                                              first_flags, expected_omission):
+    for name in "items", "users":
+        import_arrays(shared_cluster, tmp_path, name, IDS, ROWS)
+    paths = [tmp_path / name for name in ("monday", "noon", "tuesday")]
+    shared_cluster.run_cli("dump", paths[0], *first_flags)
+    shared_cluster.run_cli("dump", paths[1], "--since", paths[0], "--table=items")
+    result = shared_cluster.run_cli("dump", paths[2], "--since", paths[1])
+    assert "has only the tables items" in result.stderr
+    for flags in ([], ["--check"]):
+        error = get_error(shared_cluster, "restore", *paths, *flags)
+        assert f"{paths[0]} has {expected_omission}" in error
+    result = shared_cluster.run_cli("restore", *paths, "--table=items", "--check")
+    assert b"has %d records" % len(IDS) in result.stdout
+
+
+def test_dump_omits_a_staged_version_whose_import_is_unfinished(cluster, tmp_path):
+    for name in "admin", "backup":
+        (tmp_path / name).write_text(f"{name} password")
+    (tmp_path / "credentials.toml").write_text(
+        '[backup]\npassword_file = "backup"\nread = ["*"]\nread_keys = ["*"]\ntake_cuts = true\n')
+    cluster.programs.environment["SLOTKV_PASSWORD"] = "admin password"
+    cluster.create(cores=1, server_option=f"credentials-file={tmp_path / 'credentials.toml'}")
+    import_arrays(cluster, tmp_path, "items", IDS[:10], ROWS[:10])
+    version = cluster.run_cli("table", "create-version", "items").stdout.decode().strip()
+    files = ArrayFiles(tmp_path, "new").save_arrays(IDS, ROWS)
+    command = ["import", "--table", version, *files.flags]
+    with import_client_package().Client(cluster.seed, password="admin password") as client:
+        table = client.open_table(version)
+        kill_process_when(start_cli(cluster, *command, "--max-rate=20"),
+                          lambda: table.get_rows(IDS)[1].any())
+    for name in "admin", "backup":
+        path, flags = tmp_path / f"{name}.dump", format_flags(password_file=tmp_path / name)
+        assert f"Omitting table {version}" in cluster.run_cli("dump", path, *flags).stderr
+        assert b"has 10 records" in cluster.run_cli("restore", "--check", path).stdout
+        error = get_error(cluster, "dump", tmp_path / "version.dump", "--table", version, *flags)
+        assert "until its import has finished" in error
+    cluster.run_cli(*command)
+    cluster.run_cli("dump", tmp_path / "increment", "--since", path)
+    result = cluster.run_cli("restore", "--check", path, tmp_path / "increment")
+    assert b"has %d records" % (10 + len(IDS)) in result.stdout
+
+
+def test_malformed_seed_is_refused_at_once(programs, tmp_path):
+    error = programs.get_error("slotkv", "dump", tmp_path / "all.dump", "--timeout=3600",
+                               "--seed=127.0.0.1:1,127.0.0.1:2")
+    assert "invalid address" in error
