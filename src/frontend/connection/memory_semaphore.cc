@@ -55,7 +55,10 @@ void SharedClientMemory::ServeWaiters(io::EventLoop& loop) {
       wake_threshold_.store(threshold);
       const MemoryGrant grant{waiter.bytes, /*is_reserve=*/available_bytes_.load() < threshold};
       if (grant.is_reserve) {
-        if (std::exchange(is_reserve_taken_, true)) return;
+        if (std::exchange(is_reserve_taken_, true)) {
+          has_high_priority_waiters_.store(priority == MemoryPriority::kHigh);
+          return;
+        }
         SLOTKV_PROBE("frontend.reserve_taken");
       } else {
         available_bytes_.fetch_sub(bytes);
@@ -64,6 +67,7 @@ void SharedClientMemory::ServeWaiters(io::EventLoop& loop) {
                 [waiter, grant] { waiter.semaphore->DeliverGrant(waiter.ticket, grant); });
     }
   }
+  has_high_priority_waiters_.store(false);
   wake_threshold_.store(kNoWaiter);
 }
 

@@ -44,6 +44,9 @@ class alignas(kCacheLineBytes) SharedClientMemory {
     return available_bytes_.load(std::memory_order_relaxed) - GetFloorBytes(priority);
   }
   bool HasWaiters() const { return wake_threshold_.load(std::memory_order_relaxed) != kNoWaiter; }
+  bool HasHighPriorityWaiters() const {
+    return has_high_priority_waiters_.load(std::memory_order_relaxed);
+  }
 
   // Takes `bytes` from the budget without waiting, or returns them if `bytes` is negative.
   void TakeBytes(io::EventLoop& loop, int64_t bytes);
@@ -72,6 +75,7 @@ class alignas(kCacheLineBytes) SharedClientMemory {
 
   std::atomic<int64_t> available_bytes_;
   std::atomic<int64_t> wake_threshold_{kNoWaiter};  // The `available_bytes_` for the first waiter.
+  std::atomic<bool> has_high_priority_waiters_{false};
   const int64_t headroom_bytes_;
 
   alignas(kCacheLineBytes) std::mutex mutex_;
@@ -97,7 +101,9 @@ class MemorySemaphore {
   // Returns whether `bytes` may be charged without waiting.
   bool CanAcquire(size_t bytes, MemoryPriority priority) const {
     return GetAvailableBytes(priority) >= static_cast<int64_t>(bytes) &&
-           (priority == MemoryPriority::kHigh || !shared_.HasWaiters());
+           (priority == MemoryPriority::kHigh
+                ? bytes <= kGuaranteedBytes || !shared_.HasHighPriorityWaiters()
+                : !shared_.HasWaiters());
   }
 
   // Records that the core uses `bytes` more, or less if `bytes` is negative.

@@ -98,14 +98,14 @@ bool NeedsEvaluation(const replication::ConditionalWrite& rule, const protocol::
          (mutation.HasExpiry() && mutation.expiry_time_ms <= core.GetUnixTimeMs());
 }
 
-void EstimateValue(Core& core, std::string_view key, size_t min_value_bytes,
-                   WriteRequest& request) {
+size_t EstimateValue(Core& core, std::string_view key, size_t min_value_bytes,
+                     WriteRequest& request) {
   const replication::ConditionalWrite* const rule = request.rule;
-  if (rule == nullptr) return;
+  if (rule == nullptr) return 0;
   const bool is_rewritten = rule->retention == replication::ConditionalWrite::Retention::kValue;
   if (!is_rewritten && !rule->returns_value &&
       rule->condition != protocol::WriteCondition::kIfEqual) {
-    return;
+    return 0;
   }
   const storage::Reader::Scope scope(core.GetReadPath().GetReader());
   storage::Lookup lookup{.key = key, .slot = request.slot};
@@ -118,6 +118,7 @@ void EstimateValue(Core& core, std::string_view key, size_t min_value_bytes,
   request.evaluation_bytes =
       (is_rewritten && !rule->returns_value ? bytes : 0) +
       (lookup.result == storage::Lookup::Result::kOnFlash ? kFlashReadWindowBytes : 0);
+  return bytes;
 }
 
 void PendingWrite::Run() {

@@ -40,7 +40,9 @@ bool NeedsEvaluation(const replication::ConditionalWrite& rule, const protocol::
 
 // Sets the sizes of `request` that depend on the value that it is likely to find for `key`, which
 // has at least `min_value_bytes`.
-void EstimateValue(Core& core, std::string_view key, size_t min_value_bytes, WriteRequest& request);
+// Returns about the size of the record that the write reads, or 0.
+size_t EstimateValue(Core& core, std::string_view key, size_t min_value_bytes,
+                     WriteRequest& request);
 
 // Threads: its core.
 class WritePath final : private replication::WriteObserver {

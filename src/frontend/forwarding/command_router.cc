@@ -20,6 +20,10 @@ constexpr Duration kMinRetryDelay = 500us;
 constexpr Duration kMaxRetryDelay = 25ms;
 // After a pause, a node looks isolated until its next heartbeats are answered.
 constexpr Duration kIsolationTimeout = 1s;
+// Replaces kRetryTimeout for a command that arrived with one that has timed out at another leader.
+constexpr Duration kShortRetryTimeout = 1s;
+// Covers a KeyCount, and a page of 100 keys of 30 bytes.
+constexpr size_t kMinExpectedQueryBytes = 4 * kKiB;
 constexpr size_t kMaxRetainedSlotCount = 128;
 
 NodeId GetRedirectTarget(const Operation& operation) {
@@ -152,6 +156,11 @@ void CommandRouter::FinishRun(SlotId slot, SlotQueue& queue, bool may_wait) {
       FinishCommand(*operation);
     } else {
       operations[refused_count++] = operation;
+      if (IsWrite(operation->type)) {
+        expected_value_bytes_ =
+            std::clamp<size_t>(operation->forwarding.required_bytes, expected_value_bytes_,
+                               std::max(expected_value_bytes_, core_.GetLimits().small_bytes));
+      }
       // The slack is for a value that grows before the retry.
       operation->forwarding.required_bytes +=
           std::min<size_t>(operation->forwarding.required_bytes / 4, 64 * kKiB);
@@ -188,6 +197,8 @@ void CommandRouter::FinishCommand(Operation& operation) {
   if (IsKeyRead(operation.type)) {
     const auto& read = static_cast<const PendingRead&>(operation);
     value_bytes = read.values.size() / read.lookups.size();
+  } else if (operation.type == OperationType::kClusterScan) {
+    value_bytes = static_cast<const PendingRead&>(operation).values.size() / 2 * 3;
   } else if (IsWrite(operation.type) && ReturnsValue(static_cast<PendingWrite&>(operation))) {
     value_bytes = static_cast<PendingWrite&>(operation).rule->previous_value.size();
   }
@@ -212,7 +223,16 @@ bool CommandRouter::ScheduleRetry(SlotId slot, SlotQueue& queue, bool may_wait) 
     has_abandoned_node_ = true;
     if (connection_.IsOpen()) connection_.CloseAfterReplies();
   }
-  if (!may_wait || has_abandoned_node_ || wait_time >= kRetryTimeout) return false;
+  const NodeId leader = GetLeader(slot);
+  const bool has_leader_timed_out = std::ranges::count(timed_out_leaders_, leader) > 0;
+  const Duration timeout = may_wait               ? kRetryTimeout
+                           : has_leader_timed_out ? Duration::zero()
+                                                  : kShortRetryTimeout;
+  if (has_abandoned_node_ || wait_time >= timeout) {
+    if (!has_leader_timed_out) timed_out_leaders_.push_back(leader);
+    return false;
+  }
+  if (may_wait) timed_out_leaders_.clear();
   if (!std::exchange(queue.is_scheduled, true)) delayed_slots_.push_back(slot);
   retry_timer_->StartIfInactive(std::clamp(wait_time / 4, kMinRetryDelay, kMaxRetryDelay));
   return true;
@@ -242,13 +262,13 @@ void CommandRouter::SendRun(SlotId slot, SlotQueue& queue) {
   }
   if (run_size == 0) return;
   queue.run_size = queue.unanswered_count = run_size;
-  NodeId target = queue.redirect_target;
-  if (target == kNoNode) {
-    const SlotRoute route = core_.GetNode().context.read_gate.GetRoute(slot);
-    target =
-        route.kind == SlotRoute::Kind::kRedirect ? route.nodes[0] : core_.GetNode().options.node;
-  }
+  const NodeId target = queue.redirect_target == kNoNode ? GetLeader(slot) : queue.redirect_target;
   core_.GetForwardingLinks().SendRun(target, {queue.operations.data(), run_size});
+}
+
+NodeId CommandRouter::GetLeader(SlotId slot) const {
+  const SlotRoute route = core_.GetNode().context.read_gate.GetRoute(slot);
+  return route.kind == SlotRoute::Kind::kRedirect ? route.nodes[0] : core_.GetNode().options.node;
 }
 
 size_t CommandRouter::EstimateReplyBytes(const Operation& operation) const {
@@ -258,9 +278,13 @@ size_t CommandRouter::EstimateReplyBytes(const Operation& operation) const {
           ? expected_value_bytes_
           : kMinExpectedValueBytes;
   if (IsWrite(operation.type)) {
-    return ReturnsValue(static_cast<const PendingWrite&>(operation)) ? value_bytes : 0;
+    const replication::ConditionalWrite* const rule =
+        static_cast<const PendingWrite&>(operation).conditional;
+    return rule != nullptr && NeedsValueReservation(*rule) ? value_bytes : 0;
   }
-  if (IsQuery(operation.type)) return small_bytes;
+  if (IsQuery(operation.type)) {
+    return std::min(std::max(value_bytes, kMinExpectedQueryBytes), small_bytes);
+  }
   if (operation.type == OperationType::kExists) return GetReplyOverheadBytes(0);
   const size_t key_count = static_cast<const PendingRead&>(operation).lookups.size();
   return std::min(GetReplyOverheadBytes(key_count) + key_count * value_bytes, small_bytes);

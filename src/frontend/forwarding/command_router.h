@@ -41,7 +41,8 @@ class CommandRouter {
   // Takes an operation that no path holds. It is sent after the current events.
   void AddCommand(Operation& operation);
   // Takes the result of any attempt, also a direct one. Sets `is_done` of the operations whose
-  // status is final, and clears it for the others. Unless `may_wait`, a refusal is final.
+  // status is final, and clears it for the others. Unless `may_wait`, a refusal is final, except
+  // for brief retries at a leader that has not timed out.
   void HandleAttempt(Operation& operation, bool may_wait);
 
  private:
@@ -69,6 +70,7 @@ class CommandRouter {
   void SendRuns(std::vector<SlotId>& slots);
   void SendRun(SlotId slot, SlotQueue& queue);
 
+  NodeId GetLeader(SlotId slot) const;
   size_t EstimateReplyBytes(const Operation& operation) const;
   // Raises the reservation of `operation` to its `required_bytes`, now or later.
   void RequestReplyMemory(Operation& operation);
@@ -85,7 +87,8 @@ class CommandRouter {
   absl::btree_set<Operation*, TagOrder> memory_waiters_;
   std::unique_ptr<io::Timer> send_timer_;
   std::unique_ptr<io::Timer> retry_timer_;
-  size_t expected_value_bytes_;  // A decaying maximum of the recent values.
+  absl::InlinedVector<NodeId, 4> timed_out_leaders_;  // Of the input that may not wait.
+  size_t expected_value_bytes_;                       // A decaying maximum of the recent values.
   bool is_awaiting_memory_ = false;
   bool has_abandoned_node_ = false;
 };

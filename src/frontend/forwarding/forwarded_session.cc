@@ -8,6 +8,12 @@
 #include "frontend/resp/scan_command.h"
 
 namespace slotkv::frontend {
+namespace {
+
+// What the estimate of a value may include beside its key.
+constexpr size_t kMaxRecordOverheadBytes = 64;
+
+}  // namespace
 
 using protocol::KeyStatus;
 using replication::SlotRoute;
@@ -91,8 +97,18 @@ void ForwardedSession::StartWrite(const ForwardedWrite& forwarded, Instant deadl
                        .mutation_bytes = source.mutations.size(),
                        .rule = forwarded.has_rule ? &forwarded.rule : nullptr};
   ByteReader reader(source.mutations);
-  EstimateValue(core_, protocol::ReadMutation(reader).key, /*min_value_bytes=*/0, request);
-  request.reply_bytes = std::min<size_t>(header_.max_reply_bytes, protocol::kMaxValueBytes);
+  const std::string_view key = protocol::ReadMutation(reader).key;
+  const size_t record_bytes = EstimateValue(core_, key, /*min_value_bytes=*/0, request);
+  // A refusal by the replicator would cancel the later writes of all clients to this slot.
+  if (forwarded.has_rule && NeedsValueReservation(forwarded.rule) &&
+      record_bytes > header_.max_reply_bytes + key.size() + kMaxRecordOverheadBytes &&
+      header_.max_reply_bytes < protocol::kMaxValueBytes) {
+    is_run_interrupted_ = true;
+    return SendHeader({.tag = header_.tag, .required_bytes = static_cast<uint32_t>(record_bytes)});
+  }
+  request.reply_bytes = forwarded.has_rule && forwarded.rule.returns_value
+                            ? std::min<size_t>(header_.max_reply_bytes, protocol::kMaxValueBytes)
+                            : 0;
   PendingWrite* const write = core_.GetWritePath().StartWrite(connection_, request);
   if (write == nullptr) return;
   AddOperation(*write);

@@ -69,6 +69,12 @@ constexpr size_t GetReplyOverheadBytes(size_t key_count) {
   return 96 + key_count * protocol::kMaxBulkOverheadBytes;
 }
 
+// Returns whether the sender reserves the size of the key's value for a write with `rule`. A write
+// that only stores the value again does so too, which limits its client's share of the link.
+inline bool NeedsValueReservation(const replication::ConditionalWrite& rule) {
+  return rule.returns_value || rule.retention == replication::ConditionalWrite::Retention::kValue;
+}
+
 struct ForwardedWrite {
   replication::WriteOperation operation;  // `conditional` is null, and `mutations` are in the body.
   bool has_rule = false;
