@@ -14,16 +14,21 @@ enum class OriginKind : uint8_t {
   kWrite = 0,
   // Stands for any write of the connection through `sequence`, to the slot of `fingerprint`.
   kSlotSummary = 1,
-  kSummary = 2,  // The same for all slots.
-  kSettled = 3,  // No write of the connection through `sequence` has to be remembered.
+  kSummary = 2,       // The same for all slots.
+  kSettled = 3,       // No write of the connection through `sequence` has to be remembered.
+  kAcknowledged = 4,  // The client's host has the replies through `sequence`.
+  kListSummary = 5,   // Like kSummary, for only the writes of all kList origins.
+  kList = 6,          // Its first 24 bytes are six short fingerprints.
 };
 
 // WriteOrigin::flags.
 inline constexpr uint8_t kHungUpFlag = 1;         // The client had already closed its side.
 inline constexpr uint8_t kVariableReplyFlag = 2;  // The type of the reply depends on the key.
+inline constexpr uint8_t kAcknowledgedFlag = 4;   // It also stands for OriginKind::kAcknowledged.
 
 struct WriteOrigin {
   static constexpr int kSlotShift = 50;
+  static constexpr int kShortSlotShift = 18;
   static constexpr int kSourceShift = 40;
   static constexpr uint64_t kSourceCount = uint64_t{1} << (kSlotShift - kSourceShift);
   // The leader sets it in the fingerprint of a write that has changed nothing.
@@ -36,6 +41,10 @@ struct WriteOrigin {
            (command_hash >> (64 - kSourceShift) & ~kNoEffectBit);
   }
   SlotId GetSlot() const { return fingerprint >> kSlotShift; }
+  // Returns the slot and 18 bits of the hash of the command.
+  uint32_t GetShortFingerprint() const {
+    return uint32_t{GetSlot()} << kShortSlotShift | (fingerprint >> 1) % (1U << kShortSlotShift);
+  }
   uint16_t GetSource() const { return (fingerprint >> kSourceShift) % kSourceCount; }
 
   bool operator==(const WriteOrigin&) const = default;

@@ -58,6 +58,11 @@ void PeerClocks::DetectPause(Member peer, Instant peer_time, Instant now) {
     state.suspected_pause = pause;
     state.suspicion_peer_time = peer_time;
   });
+  suspected_pause_.Update([&](Pause& latest) {
+    // The messages that were queued during one pause each show a part of it.
+    const Duration duration = latest.end_time >= pause.start_time ? latest.duration : Duration();
+    latest = {pause.start_time, std::max(latest.end_time, now), std::max(duration, pause.duration)};
+  });
   ConfirmPause(pause);
 }
 

@@ -45,6 +45,8 @@ class PeerClocks {
   bool HasSampleAfter(NodeId node, Instant time) const;
   size_t GetLivePeerCount() const { return live_peer_count_.load(); }
   const PauseLog& GetPauses() const { return pauses_; }
+  // Returns the latest pause that any one peer has shown, or one without a duration.
+  PauseLog::Pause GetSuspectedPause() const { return suspected_pause_.Load(); }
   // Returns the latest long time without a tick, which may last until `now`.
   PauseLog::Pause GetTickGap(Instant now) const;
   // Returns by how much this process's clock may have jumped ahead after `time`.
@@ -67,6 +69,7 @@ class PeerClocks {
   PauseLog jumps_;  // The pauses of real time, as this clock sees it.
   std::atomic<Instant> tick_time_{Instant::max()};
   SequenceLocked<PauseLog::Pause> tick_gap_;  // The latest long one.
+  SequenceLocked<PauseLog::Pause> suspected_pause_;
   std::atomic<size_t> live_peer_count_{0};
   std::array<std::atomic<bool>, kMaxNodeCount> is_live_{};
   OnDemandArray<SequenceLocked<PeerState>> peers_{kMaxNodeCount};

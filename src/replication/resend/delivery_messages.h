@@ -14,6 +14,15 @@ inline constexpr uint8_t kAwaitedFlag = 1;        // A write waits for the repor
 inline constexpr uint8_t kPressureFlag = 2;       // The requester needs the report to free memory.
 inline constexpr uint8_t kPreviousValueFlag = 4;  // The probed write would return a value.
 
+// A node's monotonic clock may have missed `duration` before it showed `end_time`.
+struct ClockPause {
+  // Returns what the clock would have shown in place of `time`, had it been set back by the pause.
+  uint64_t AdjustTime(uint64_t time) const { return time - (time <= end_time ? duration : 0); }
+
+  uint64_t end_time = 0;
+  uint64_t duration = 0;
+};
+
 // The payload of kDeliveryQuery is connection IDs, and that of kDeliveryReport is DeliveryReports.
 struct DeliveryMessage {
   MessageHeader header;
@@ -23,14 +32,17 @@ struct DeliveryMessage {
   // If not zero, this write of the query's one connection would succeed, and awaits only proof that
   // its client is still connected.
   uint64_t probe_sequence = 0;
+  ClockPause pause;  // In a report: the latest of the reporter.
 };
 
 enum class ClientLiveness : uint64_t {
   kOpen = 0,
-  kHungUp = 1,   // The client has closed its side, and a write has no reply yet.
-  kClosing = 2,  // The same without such a write. One of the final two states follows soon.
-  kClosed = 3,   // The client has received every reply.
-  kLost = 4,     // The connection has ended, and the client may lack replies.
+  kHungUp = 1,  // The client has closed its side, and a write has no reply yet.
+  // The same without such a write, or the connection was reset while idle. One of the final two
+  // states follows.
+  kClosing = 2,
+  kClosed = 3,  // The client has received every reply.
+  kLost = 4,    // The connection has ended, and the client may lack replies.
 };
 
 // Sequences and times are in ns of the reporter's clock, like protocol::WriteOrigin::sequence.

@@ -7,6 +7,8 @@ constexpr size_t kMaxQueryBytes = 64 * sizeof(uint64_t);  // Keeps the task that
 constexpr Duration kMaxPollInterval = std::chrono::seconds(5);
 // A slower report bounds the clock offset too loosely to show which write has started first.
 constexpr Duration kMaxRoundTripTime = std::chrono::milliseconds(500);
+// An older sample is of a node that gets no heartbeats, so it would show one pause again and again.
+constexpr Duration kMaxSampleAge = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -85,10 +87,31 @@ Instant DeliveryPoller::GetMinSendTime(const protocol::WriteOrigin& origin) cons
   if (origin.silence == UINT16_MAX) return Instant::min();
   const uint64_t time =
       origin.sequence - origin.silence * protocol::WriteOrigin::kSilenceUnit.count();
-  if (origin.node == GetSelf().node) return Instant(Duration(time));
-  const auto offset = min_clock_offsets_.find(origin.node);
-  if (offset == min_clock_offsets_.end()) return Instant::min();
-  return Instant(Duration(time + offset->second.count()));
+  if (origin.node == GetSelf().node) return Instant(Duration(GetPause().AdjustTime(time)));
+  const auto entry = node_clocks_.find(origin.node);
+  if (entry == node_clocks_.end()) return Instant::min();
+  const NodeClock& clock = entry->second;
+  return Instant(Duration(clock.pause.AdjustTime(time) + clock.min_offset.count()));
+}
+
+ClockPause DeliveryPoller::DetectPause(const DeliveryMessage& query) {
+  const NodeId node = query.requester.node;
+  if (const protocol::NodeInfo* const info =
+          core_.cluster.HasMap() ? core_.cluster.GetMap().FindNode(node) : nullptr) {
+    const Member requester{node, info->incarnation};
+    const Instant now = core_.host.GetTime();
+    const std::optional<ClockSample> sample = core_.peer_clocks.FindSample(requester);
+    if (sample && now < sample->request_time + kMaxSampleAge) {
+      core_.peer_clocks.DetectPause(requester, query.query_time, now);
+    }
+  }
+  return GetPause();
+}
+
+ClockPause DeliveryPoller::GetPause() const {
+  const PauseLog::Pause pause = core_.peer_clocks.GetSuspectedPause();
+  return {static_cast<uint64_t>(pause.end_time.time_since_epoch().count()),
+          static_cast<uint64_t>(pause.duration.count())};
 }
 
 bool DeliveryPoller::HandleMessage(std::string_view bytes) {
@@ -121,6 +144,7 @@ void DeliveryPoller::AnswerQuery(DeliveryMessage message, ByteReader ids) {
   }
   SendQueries(message, moved_queries);
   message.header.type = MessageType::kDeliveryReport;
+  message.pause = DetectPause(message);
   if (!reports.empty()) SendMessage(message, reports);
 }
 
@@ -130,20 +154,22 @@ void DeliveryPoller::ApplyReports(const DeliveryMessage& message, ByteReader rep
     const auto report = reports.ReadFixed<DeliveryReport>();
     const auto entry = table_.GetConnections().find(report.connection_id);
     if (entry == table_.GetConnections().end() || report.liveness > ClientLiveness::kLost ||
-        std::max({report.report_time, report.alive_time, report.open_time}) > INT64_MAX / 4) {
+        std::max({report.report_time, report.alive_time, report.open_time,
+                  message.pause.duration}) > INT64_MAX / 4) {
       continue;
     }
     OriginConnection& connection = entry->second;
     table_.ApplyReport(connection, report);
     if (message.query_time < now - kMaxRoundTripTime || message.query_time > now) continue;
     const Instant report_time{Duration(report.report_time)};
-    min_clock_offsets_[message.reporter.node] = message.query_time - report_time;
+    node_clocks_[message.reporter.node] = {message.query_time - report_time, message.pause};
     if ((message.header.flags & kAwaitedFlag) == 0 || message.query_time < connection.query_time) {
       continue;
     }
     connection.query_time = message.query_time;
     connection.min_clock_offset = message.query_time - report_time;
     connection.max_clock_offset = now - report_time;
+    connection.pause = message.pause;
     connection.alive_time = report.alive_time;
     connection.open_time = report.open_time;
   }

@@ -36,6 +36,14 @@ class DeliveryPoller {
  private:
   using Queries = std::map<io::PeerEndpoint, std::string>;  // Encoded connection IDs, by reporter.
 
+  struct NodeClock {
+    Duration min_offset{};
+    ClockPause pause;
+  };
+
+  // Returns the latest pause of this node's clock, which `query` may be the first message to show.
+  ClockPause DetectPause(const DeliveryMessage& query);
+  ClockPause GetPause() const;
   void SendQueries(DeliveryMessage query, const Queries& queries);
   void SendMessage(const DeliveryMessage& message, std::string_view payload);
   void AnswerQuery(DeliveryMessage message, ByteReader ids);
@@ -46,8 +54,8 @@ class DeliveryPoller {
   OriginTable& table_;
   DeliveryReporter* reporter_ = nullptr;
   std::vector<uint64_t> requested_ids_;
-  std::map<uint64_t, DeliveryMessage> probes_;    // By connection ID.
-  std::map<NodeId, Duration> min_clock_offsets_;  // By the last report of each node.
+  std::map<uint64_t, DeliveryMessage> probes_;  // By connection ID.
+  std::map<NodeId, NodeClock> node_clocks_;     // By the last report of each node.
 };
 
 }  // namespace slotkv::replication

@@ -20,7 +20,13 @@ OriginStore::OriginStore(const CoreServices& core)
 
 void OriginStore::RecordRecovery(const storage::RecoveryReport& report) {
   if (!report.slots.empty()) recent_writes_.RecordGap(core_.host.GetTime());
-  if (!SLOTKV_PLANTED_BUG("restart_forgets_origins")) AddOrigins(report.unsettled_origins, 0);
+  if (SLOTKV_PLANTED_BUG("restart_forgets_origins")) return;
+  // With the acknowledgements first, a full table drops acknowledged writes and needs no summary.
+  protocol::VisitOrigins(report.unsettled_origins, [&](const protocol::WriteOrigin& origin) {
+    if (origin.kind != protocol::OriginKind::kAcknowledged) return;
+    table_.AddOrigin(origin, 0, core_.host.GetTime());
+  });
+  AddOrigins(report.unsettled_origins, 0);
 }
 
 void OriginStore::RecordCopy(const Replica& replica, std::string_view origins) {
@@ -44,7 +50,7 @@ void OriginStore::AddOrigins(std::string_view origins, uint32_t ordinal) {
   const Instant now = core_.host.GetTime();
   protocol::VisitOrigins(origins, [&](const protocol::WriteOrigin& origin) {
     table_.AddOrigin(origin, ordinal, now);
-    recent_writes_.AddWrite(origin, now);
+    if (origin.kind == protocol::OriginKind::kWrite) recent_writes_.AddWrite(origin, now);
     ++unqueried_count_;
   });
   const bool is_filling =

@@ -24,6 +24,20 @@ constexpr uint32_t kProtectedRecordCount = 16;
 constexpr uint64_t kSummaryAgeMask = UINT16_MAX;
 static_assert(kMinResendWindow <= std::chrono::milliseconds(kSummaryAgeMask));
 
+using FingerprintList = std::array<uint32_t, 6>;  // See OriginKind::kList.
+constexpr size_t kListSize = std::tuple_size_v<FingerprintList>;
+
+void AppendLists(std::string& origins, std::span<const uint32_t> fingerprints) {
+  for (size_t begin = 0; begin < fingerprints.size(); begin += kListSize) {
+    FingerprintList list;
+    for (size_t index = 0; index < kListSize; ++index) {
+      list[index] = fingerprints[std::min(begin + index, fingerprints.size() - 1)];
+    }
+    const auto words = std::bit_cast<std::array<uint64_t, 3>>(list);
+    AppendFixed(origins, WriteOrigin{words[0], words[1], words[2], kNoNode, 0, OriginKind::kList});
+  }
+}
+
 WriteOrigin MakeOrigin(const OriginConnection& connection, OriginKind kind, uint64_t fingerprint,
                        uint64_t sequence) {
   return {fingerprint, connection.id, sequence, connection.reporter.node, connection.reporter.loop,
@@ -66,8 +80,25 @@ OriginConnection& OriginTable::GetConnection(const WriteOrigin& origin) {
 }
 
 void OriginTable::AddOrigin(const WriteOrigin& origin, uint32_t ordinal, Instant now) {
+  if ((origin.kind == OriginKind::kAcknowledged ||
+       (origin.flags & protocol::kAcknowledgedFlag) != 0) &&
+      HasRoomForConnection(origin.connection_id)) {
+    OriginConnection& connection = GetConnection(origin);
+    connection.acknowledged_sequence = std::max(connection.acknowledged_sequence, origin.sequence);
+    connection.saved_sequence = std::max(connection.saved_sequence, origin.sequence);
+  }
   if (origin.kind == OriginKind::kWrite) {
     AddRecord(origin, {.ordinal = ordinal}, now);
+  } else if (origin.kind == OriginKind::kList) {
+    for (const uint32_t fingerprint : LoadFixed<FingerprintList>(AsBytes(origin).data())) {
+      filter_.AddShortFingerprint(fingerprint);
+    }
+  } else if (const auto entry = connections_.find(origin.connection_id);
+             entry != connections_.end() &&
+             origin.sequence <= entry->second.acknowledged_sequence) {
+    return;  // An acknowledgement settles a summary.
+  } else if (origin.kind == OriginKind::kListSummary) {
+    AddSummary(origin, now);
   } else if (origin.kind == OriginKind::kSlotSummary) {
     filter_.AddSlot(origin.GetSlot());
     AddSummary(origin, now);
@@ -90,6 +121,7 @@ void OriginTable::AddRecord(const WriteOrigin& origin, Record record, Instant no
   }
   OriginConnection& connection = GetConnection(origin);
   connection.write_time = now;
+  connection.last_sequence = std::max(connection.last_sequence, origin.sequence);
   // The log must have the settlement after the write.
   connection.is_settlement_unsaved |= origin.sequence <= connection.settled_sequence;
   record.fingerprint = origin.fingerprint;
@@ -274,21 +306,42 @@ std::string OriginTable::EncodeOrigins(std::vector<const Record*>& records, Orig
     summary = {std::max(summary.sequence, sequence), std::max(summary.time, time)};
     max_summary_time = std::max(max_summary_time, time);
   };
-  if (summary_kind == OriginKind::kSummary || filter_.HasSlot(slot)) {
+  const bool has_all_slots = summary_kind == OriginKind::kSummary;
+  const bool has_filter_bits = has_all_slots ? filter_.HasAnySlot() : filter_.HasSlot(slot);
+  std::vector<uint32_t> fingerprints;
+  for (const uint32_t fingerprint : filter_.GetShortFingerprints()) {
+    if (has_all_slots || fingerprint >> WriteOrigin::kShortSlotShift == slot) {
+      fingerprints.push_back(fingerprint);
+    }
+  }
+  // Unless the lists suffice, a lost connection refuses every write of its address.
+  const bool uses_lists =
+      !has_filter_bits && records.size() + fingerprints.size() <= kListSize * max_record_count;
+  const auto count_lists = [&] {
+    return uses_lists ? (fingerprints.size() + kListSize - 1) / kListSize : 0;
+  };
+  if (has_filter_bits || !fingerprints.empty()) {
     for (const auto& [id, connection] : connections_) {
       if (!connection.HasSummary()) continue;
       extend_summary(id, connection.summarized_sequence, connection.summary_time);
     }
   }
-  for (; records.size() > max_record_count; records.pop_back()) {
+  for (; records.size() + count_lists() > max_record_count; records.pop_back()) {
     const Record& record = *records.back();
+    fingerprints.push_back(WriteOrigin{record.fingerprint}.GetShortFingerprint());
     extend_summary(record.connection_id, record.sequence, now);
   }
 
   std::string origins;
+  if (uses_lists && !summaries.empty()) {
+    AppendLists(origins, fingerprints);
+    summary_kind = OriginKind::kListSummary;
+  }
   for (const Record* const record : records) {
-    AppendFixed(origins, MakeOrigin(connections_.at(record->connection_id), OriginKind::kWrite,
-                                    record->fingerprint, record->sequence));
+    WriteOrigin origin = MakeOrigin(connections_.at(record->connection_id), OriginKind::kWrite,
+                                    record->fingerprint, record->sequence);
+    origin.flags = is_acknowledged(record) ? protocol::kAcknowledgedFlag : 0;
+    AppendFixed(origins, origin);
   }
   const bool is_anonymous = summaries.size() > max_summary_count;
   for (const auto& [id, summary] : summaries) {
@@ -306,6 +359,7 @@ std::string OriginTable::EncodeOrigins(std::vector<const Record*>& records, Orig
 
 std::string OriginTable::FinishInterval(Instant now) {
   std::string settlements;
+  std::string acknowledgements;
   bool has_summary = false;
   for (auto& [id, connection] : connections_) {
     if (now >= connection.summary_time + kMinResendWindow) {
@@ -316,6 +370,15 @@ std::string OriginTable::FinishInterval(Instant now) {
       AppendFixed(settlements,
                   MakeOrigin(connection, OriginKind::kSettled, 0, connection.settled_sequence));
     }
+    // After a restart, all its records would otherwise need room, or a summary.
+    const uint64_t sequence = std::min(connection.acknowledged_sequence, connection.last_sequence);
+    if (connection.reference_count > kProtectedRecordCount &&
+        sequence > std::max(connection.saved_sequence, connection.settled_sequence)) {
+      connection.saved_sequence = sequence;
+      AppendFixed(acknowledgements,
+                  MakeOrigin(connection, OriginKind::kAcknowledged,
+                             WriteOrigin::MakeFingerprint(0, connection.source, 0), sequence));
+    }
   }
   std::erase_if(connections_, [](const auto& entry) {
     return entry.second.reference_count == 0 && !entry.second.HasSummary();
@@ -325,7 +388,7 @@ std::string OriginTable::FinishInterval(Instant now) {
     expiry_sweep_time_ = now + kExpirySweepInterval;
     unswept_count_ = records_.size();
   }
-  return settlements;
+  return settlements + acknowledgements;
 }
 
 bool OriginTable::ContinueSweep(Instant now) {

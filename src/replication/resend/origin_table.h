@@ -31,6 +31,8 @@ struct OriginConnection {
   uint32_t reference_count = 0;  // Its records, and the queues of its parked writes.
   ClientLiveness liveness = ClientLiveness::kOpen;
   uint64_t acknowledged_sequence = 0;
+  uint64_t saved_sequence = 0;       // The log has an `acknowledged_sequence` of this value.
+  uint64_t last_sequence = 0;        // Of its records.
   uint64_t settled_sequence = 0;     // The writes through it are forgotten.
   uint64_t summarized_sequence = 0;  // Of the last write that is only in the filter.
   Instant summary_time;
@@ -41,9 +43,12 @@ struct OriginConnection {
   Instant query_time = Instant::min();
   Duration min_clock_offset{};
   Duration max_clock_offset{};
+  ClockPause pause;
   uint64_t alive_time = 0;
   uint64_t open_time = 0;
-  Instant wait_start_time = Instant::max();  // Writes have waited since then, without progress.
+  // Writes have waited from the first time through the second, without progress.
+  Instant wait_start_time = Instant::max();
+  Instant wait_end_time;
 };
 
 // The RESP writes of one core's slots whose replies may not have been delivered. A write is
@@ -94,7 +99,8 @@ class OriginTable {
   std::string CarryOrigins(absl::FunctionRef<bool(SlotId)> includes_slot, uint32_t min_ordinal,
                            uint32_t new_ordinal, size_t max_bytes, Instant now);
 
-  // Returns the settlements since the last call as encoded origins, and drops unused connections.
+  // Returns the settlements and acknowledgements since the last call as encoded origins, and drops
+  // unused connections.
   std::string FinishInterval(Instant now);
   // Frees some settled records. Returns whether more may remain.
   bool ContinueSweep(Instant now);

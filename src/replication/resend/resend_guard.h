@@ -13,7 +13,8 @@ namespace slotkv::replication {
 // equals a recent one of another connection is *parked* until reports about the two connections
 // show that it is a command of its own, and is otherwise refused. The later writes of its
 // connection and slot are parked behind it. While the client of a conditional write is probed,
-// so are the other RESP writes that would change its key, and with that the type of its reply.
+// so are the other RESP writes that would change its key, and with that the type of its reply. The
+// caller holds the native ones.
 class ResendGuard {
  public:
   using SpaceCheck = Callback<protocol::KeyStatus(const WriteOperation&)>;
@@ -28,6 +29,9 @@ class ResendGuard {
         table_(store.GetTable()),
         on_release_(std::move(on_release)),
         check_space_(std::move(check_space)) {}
+
+  // Returns whether another write of a key of `operation` awaits the probe of its client.
+  bool IsKeyProbed(const WriteOperation& operation) const;
 
   // The following require that `operation` has an origin, and that `replica` is serving.
 
@@ -60,8 +64,6 @@ class ResendGuard {
     protocol::KeyStatus refusal = protocol::KeyStatus::kPossibleResend;  // For kInDoubt.
   };
 
-  // Returns whether another write of a key of `operation` awaits the probe of its client.
-  bool IsKeyProbed(const WriteOperation& operation) const;
   bool HasProbe(const WriteOperation& operation) const;
   // Requests the reports that are missing: all of them, or if `stops_early`, the first.
   Finding ExamineWrite(const WriteOperation& operation, WriteEffect effect, bool stops_early,

@@ -11,10 +11,10 @@ constexpr Duration kMaxTransitTime = std::chrono::seconds(1);
 
 // The bounds of this node's clock when that of the reporter of `connection` showed `time`.
 Instant GetMinLocalTime(const OriginConnection& connection, uint64_t time) {
-  return Instant(Duration(time + connection.min_clock_offset.count()));
+  return Instant(Duration(connection.pause.AdjustTime(time) + connection.min_clock_offset.count()));
 }
 Instant GetMaxLocalTime(const OriginConnection& connection, uint64_t time) {
-  return Instant(Duration(time + connection.max_clock_offset.count()));
+  return Instant(Duration(connection.pause.AdjustTime(time) + connection.max_clock_offset.count()));
 }
 
 }  // namespace

@@ -443,6 +443,9 @@ WriteDecision WriteAdmission::DecideWrite(Replica* replica, WriteOperation& oper
   if (const KeyStatus status = CheckCatalog(operation); status != KeyStatus::kOk) {
     return RefuseForCatalog(*replica, route, status);
   }
+  if (operation.resp_origin == nullptr && resend_guard_.IsKeyProbed(operation)) {
+    return HoldAndPoll(*replica);
+  }
   if (protocol::HasExpiryTime(operation.mutations)) AssignExpiryTime(*replica, operation, now);
   decision.mutations = operation.mutations;
   if (operation.HasOperator()) {

@@ -147,7 +147,7 @@ class WriteAdmission {
   ValueLoader value_loader_{core_, [this](WriteQueue writes) { ResumeLoadedWrites(writes); }};
   WriteEvaluator evaluator_{core_, value_loader_};
   ResendGuard resend_guard_{core_, core_.origins,
-                            [this](WriteQueue writes) { ReadmitWrites(writes); },
+                            [this](WriteQueue writes) { ResumeLoadedWrites(writes); },
                             [this](const WriteOperation& write) { return CheckSpace(write); }};
   SlotSweep congestion_sweep_{core_.poll_timer};  // Serving leaders that hold writes.
   SlotSweep deferral_sweep_{core_.poll_timer};    // Replicas whose held writes are ready.
