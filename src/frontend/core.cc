@@ -16,6 +16,10 @@ constexpr size_t kMaxControlOperationCount = 8;
 // The longest time for which a result waits for the other results of its request.
 constexpr Duration kFlushDelay = 2ms;
 constexpr size_t kMaxRetainedArgumentCount = 1024;
+constexpr Duration kDrainPollInterval = 2ms;
+// After these times, a stopping node refuses the rest of a pipeline, and then gives up its client.
+constexpr Duration kDrainSheddingDelay = 3s;
+constexpr Duration kDrainTimeout = 6s;
 
 }  // namespace
 
@@ -76,9 +80,12 @@ void Core::SetAccessPolicy(const server::ClientAccessPolicy& policy) {
 }
 
 void Core::SetMap(std::shared_ptr<const protocol::SlotMap> map) {
+  const std::shared_ptr<const SlotSet> old_slots =
+      node_.ForwardsCommands() ? nullptr : GetLedSlots();
   map_ = std::move(map);
   map_time_ = loop_.GetTime();
   led_slots_ = nullptr;
+  if (old_slots != nullptr && *old_slots != *GetLedSlots()) ++led_slots_version_;
   ClearTopology();
   forwarding_links_.CheckNodeStates();
   fetch_links_.CheckNodeStates();
@@ -194,6 +201,19 @@ void Core::OnConnectionClosed(Connection& connection) {
     std::erase(unflushed_connections_, &connection);
   write_path_.RemoveWaiter(connection);
   Schedule(connection);
+}
+
+void Core::DrainPipelines() {
+  drain_timer_ = loop_.CreateTimer([this, start_time = loop_.GetTime()] {
+    const Duration drain_time = loop_.GetTime() - start_time;
+    bool is_drained = true;
+    for (const auto& connection : connections_) {
+      is_drained &= connection->DrainPipeline(/*must_shed=*/drain_time >= kDrainSheddingDelay);
+    }
+    has_drained_pipelines_ = is_drained || drain_time >= kDrainTimeout;
+    if (!has_drained_pipelines_) drain_timer_->Start(kDrainPollInterval);
+  });
+  drain_timer_->Start(Duration::zero());
 }
 
 void Core::AddConnection(io::Socket socket, ClientState client) {

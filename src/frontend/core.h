@@ -75,6 +75,8 @@ class alignas(kCacheLineBytes) Core {
   void SetAccessPolicy(const server::ClientAccessPolicy& policy);
   void SetMap(std::shared_ptr<const protocol::SlotMap> map);
   const std::shared_ptr<const SlotSet>& GetLedSlots();  // Of the current map.
+  // Counts the changes of GetLedSlots(), equally on all cores. Requires: RespTopology::kLeaders.
+  uint64_t GetLedSlotsVersion() const { return led_slots_version_; }
   // Returns whether the node leads slots by its map, but has had neither support nor a new map for
   // kHoldTimeout. It has then probably been replaced, and its map would mislead clients.
   bool IsIsolated();
@@ -96,6 +98,11 @@ class alignas(kCacheLineBytes) Core {
   // Counts the connection of `client` in NodeState::primary_pins until it closes.
   void RecordKeyUse(ClientState& client);
   void OnConnectionClosed(Connection& connection);
+
+  // The node is stopping. Polls Connection::DrainPipeline() until no connection needs more time.
+  void DrainPipelines();
+  bool IsStopping() const { return drain_timer_ != nullptr; }
+  bool HasDrainedPipelines() const { return has_drained_pipelines_.load(); }  // Threads: all.
 
  private:
   std::atomic<size_t>& GetConnectionCounter(const ClientState& client) {
@@ -123,6 +130,7 @@ class alignas(kCacheLineBytes) Core {
   std::shared_ptr<const protocol::SlotMap> map_;
   Instant map_time_;
   std::shared_ptr<const SlotSet> led_slots_;  // Built on demand.
+  uint64_t led_slots_version_ = 0;
   TopologyReplies topology_;
   bool is_topology_requested_ = false;
 
@@ -146,6 +154,8 @@ class alignas(kCacheLineBytes) Core {
   io::DeferredCall advance_call_;
   std::unique_ptr<io::Timer> poll_timer_;
   std::unique_ptr<io::Timer> flush_timer_;
+  std::unique_ptr<io::Timer> drain_timer_;
+  std::atomic<bool> has_drained_pipelines_{false};
 
   RequestMonitor request_monitor_{loop_, node_.options.slow_request_threshold,
                                   node_.next_slow_request_id};

@@ -85,10 +85,9 @@ class ClientPort final : public server::Frontend {
 
   void StopWrites(Callback<void()> on_done) override {
     on_writes_stopped_ = std::move(on_done);
-    stop_deadline_ = loop_.GetTime() + kStopTimeout;
-    stop_timer_ = loop_.CreateTimer([this] { PollWritesInFlight(); });
+    stop_timer_ = loop_.CreateTimer([this] { PollStop(); });
     for (const auto& core : node_.cores) {
-      loop_.Post(core->GetLoop().GetIndex(), [&core = *core] { core.GetWritePath().StopWrites(); });
+      loop_.Post(core->GetLoop().GetIndex(), [&core = *core] { core.DrainPipelines(); });
     }
     stop_timer_->Start(kStopPollInterval);
   }
@@ -129,10 +128,18 @@ class ClientPort final : public server::Frontend {
     return true;
   }
 
-  void PollWritesInFlight() {
+  void PollStop() {
     const auto is_drained = [](const auto& core) { return core->GetWritePath().IsDrained(); };
-    if (std::ranges::all_of(node_.cores, is_drained) || loop_.GetTime() >= stop_deadline_) {
-      return on_writes_stopped_();
+    if (stop_deadline_) {
+      if (std::ranges::all_of(node_.cores, is_drained) || loop_.GetTime() >= *stop_deadline_) {
+        return on_writes_stopped_();
+      }
+    } else if (std::ranges::all_of(node_.cores, &Core::HasDrainedPipelines)) {
+      stop_deadline_ = loop_.GetTime() + kStopTimeout;
+      for (const auto& core : node_.cores) {
+        loop_.Post(core->GetLoop().GetIndex(),
+                   [&core = *core] { core.GetWritePath().StopWrites(); });
+      }
     }
     stop_timer_->Start(kStopPollInterval);
   }
@@ -175,7 +182,7 @@ class ClientPort final : public server::Frontend {
     const uint64_t source_id = io::ComputeSourceId(*socket);
     core.SendConnection(
         loop_, std::move(socket),
-        {.id = node_.accepted_connection_count,
+        {.id = node_.accepted_connection_count + node_.rejected_connection_count,
          .source_id = source_id,
          .connect_time = loop_.GetTime(),
          .is_rejected = is_rejected,
@@ -205,7 +212,7 @@ class ClientPort final : public server::Frontend {
   ConnectionPlacer placer_{node_.cores.size()};
   uint64_t reported_read_key_count_ = 0;  // As of the last ApplyLoadReport().
   Callback<void()> on_writes_stopped_;
-  Instant stop_deadline_;
+  std::optional<Instant> stop_deadline_;  // Set once the pipelines have drained.
   std::unique_ptr<io::Timer> stop_timer_;
   std::unique_ptr<io::Timer> redirect_timer_ = loop_.CreateTimer([this] { UpdateRedirectMap(); });
   std::unique_ptr<io::Timer> handover_timer_ = loop_.CreateTimer([this] {

@@ -89,8 +89,9 @@ class Frontend {
   virtual void PublishMap(std::shared_ptr<const protocol::SlotMap> map) = 0;
   // Also closes the connections that `policy` would refuse. It must not enable or disable TLS.
   virtual void SetAccessPolicy(const ClientAccessPolicy& policy) = 0;
-  // Refuses all later writes, and calls `on_done` once the earlier ones have their replies. A
-  // client whose connection closes then resends no write that has taken effect.
+  // Answers the RESP pipelines that have started a write, refuses all other writes, and calls
+  // `on_done` once the earlier ones have their replies. A client whose connection closes then
+  // resends no write that has taken effect.
   virtual void StopWrites(Callback<void()> on_done) = 0;
 
   virtual const frontend::RequestSamplers& GetSamplers(LoopIndex core) const = 0;

@@ -247,19 +247,18 @@ def test_full_disk_does_not_close_a_suspected_connection(experiment):
 
 
 def test_condition_behind_unread_replies_is_refused_instead_of_probed(experiment):
-    """A competing write could change the type of its reply, and so close the connection."""
+    """An expiry could change the type of its reply, and so make the client resend the pipeline."""
     cluster, key = start_cluster(experiment)
     command = (b"SET", key, b"value", b"NX")
     assert run_commands(cluster, OBSERVER, (b"DEL", key)) == [b":0\r\n"]
     with cluster.open_socket(RECEIVER) as connection, connection.makefile("rb") as reader:
-        start_time = time.monotonic()
-        send_commands(connection, (b"SET", b"{%s}earlier" % key, b"value"))
+        first_byte, remainder = encode_command(*command)[:1], encode_command(*command)[1:]
+        connection.sendall(encode_command(b"SET", b"{%s}earlier" % key, b"value") + first_byte)
         assert connection.recv(len(OK), socket.MSG_PEEK) == OK  # The silence begins here.
         time.sleep(0.2)
         assert run_commands(cluster, OBSERVER, command, (b"DEL", key)) == [OK, b":1\r\n"]
-        connection.sendall(encode_command(*command) + b"PI")
-        counts_as_read = time.monotonic() - start_time > 0.9
+        connection.sendall(remainder + b"PI")
         assert reader.readline() == OK
-        assert reader.readline() in ([REFUSAL, OK] if counts_as_read else [REFUSAL])
+        assert reader.readline() == REFUSAL
         connection.sendall(b"NG\r\n")
         assert reader.readline() == b"+PONG\r\n"

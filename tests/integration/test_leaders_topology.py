@@ -74,3 +74,21 @@ def test_leader_answers_every_pipeline_once_its_slot_has_returned(cluster):
     cluster.run_cli("cluster", "move-slots", "--slots", redis.crc.key_slot(key), "--to", 0)
     for value in (b"1", b"2", b"3"):
         assert pipeline.set(key, value).get(key).execute() == [True, value]
+
+
+def test_cursor_fails_once_the_slots_of_its_node_have_changed(cluster):
+    cluster.create(**SHARED_CLUSTER_SETTINGS)
+    cluster.wait_until_settled()
+    keys = cluster.list_keys_of_leader(0, 100)
+    clients = [cluster.connect_to_node(node) for node in range(3)]
+    for node, client in enumerate(clients):
+        for key in cluster.list_keys_of_leader(node, len(keys)):
+            client.set(key, "")
+    cursors = [client.scan(0, count=1)[0] for client in clients]
+    cluster.run_cli("cluster", "move-slots", "--slots", max(map(redis.crc.key_slot, keys)),
+                    "--to", 1)
+    cluster.wait_until_settled()
+    for node in (0, 1):
+        with pytest.raises(redis.ResponseError, match="restart the scan"):
+            clients[node].scan(cursors[node])
+    assert sum(len(set(client.scan_iter(count=1000))) for client in clients) == 3 * len(keys)

@@ -3,6 +3,7 @@
 #include "base/instrumentation.h"
 #include "frontend/core.h"
 #include "frontend/resp/resp_session.h"
+#include "replication/resend/resend_rules.h"
 
 namespace slotkv::frontend {
 namespace {
@@ -17,6 +18,8 @@ constexpr Duration kCloseInterval = 50ms;
 // How long a closing connection waits for its client, after its last reply.
 constexpr Duration kCloseTimeout = 5s;
 constexpr Duration kLingerPollInterval = 5ms;
+// A client that has mostly sent nothing for this many polls is not blocked in sending a pipeline.
+constexpr uint8_t kDrainedIdlePollCount = 20;
 
 }  // namespace
 
@@ -46,6 +49,7 @@ void Connection::CompleteOperation(Operation& operation) {
   if (IsClosed()) {
     ReleaseOperation(operation);
   } else {
+    DetectClientTimeout();
     session_->OnOperationDone(operation);
   }
   flow_.OnOperationDone();
@@ -65,7 +69,41 @@ void Connection::ReleaseOperation(Operation& operation) {
   core_.RecycleOperation(operation);
 }
 
+// A proxy reads the reply of a client that has timed out, and closes its connection cleanly.
+void Connection::DetectClientTimeout() {
+  if (!has_pipeline_write_ || !stream_->HasPeerHungUp() ||
+      std::exchange(has_checked_hang_up_, true)) {
+    return;
+  }
+  const io::DeliveryState state = stream_->QueryDelivery();
+  is_interrupted_ |=
+      state.input_idle_time - state.segment_idle_time >= replication::kMinClientTimeout;
+}
+
+bool Connection::DrainPipeline(bool must_shed) {
+  if (is_drained_ || !IsOpen()) return true;
+  const bool is_idle =
+      is_awaiting_input_ && stream_->GetOutputBytes() == 0 && !shedder_.HasRefusals();
+  idle_poll_count_ = is_idle ? idle_poll_count_ + 1 : std::max(idle_poll_count_ - 1, 0);
+  // Shedding can be faster than the client, so only a longer pause then ends the pipeline.
+  is_drained_ = idle_poll_count_ >= kDrainedIdlePollCount ||
+                (!shedder_.IsPermanent() && (!has_pipeline_write_ || HasSentAllReplies()));
+  if (!is_drained_ && must_shed && !shedder_.IsPermanent()) {
+    shedder_.StartPermanently();
+    flow_.ResumeForShedding();
+  }
+  return is_drained_;
+}
+
+void Connection::Quit() {
+  const bool was_interrupted = is_interrupted_;
+  CloseAfterReplies();
+  has_quit_ = true;
+  is_interrupted_ = was_interrupted;
+}
+
 void Connection::CloseAfterReplies() {
+  is_interrupted_ |= !HasAnsweredAllInput();
   state_ = State::kClosing;
   has_recent_input_ = false;
   close_deadline_ = core_.GetLoop().GetTime() + kCloseTimeout;
@@ -81,14 +119,21 @@ void Connection::Advance() {
   if (state_ == State::kOpen || state_ == State::kClosing) {
     if (GetStall() == Stall::kBacklog || GetStall() == Stall::kMemory) FlushResults();
     if (shedder_.HasRefusals() && operation_count_ == 0 && stream_->GetOutputBytes() == 0) {
-      shedder_.WriteRefusals(*stream_);
+      if (!session_->HasPartialReply()) shedder_.WriteRefusals(*stream_);
+      // No error may follow a truncated reply.
+      if (session_->HasPartialReply() && state_ == State::kClosing) shedder_ = {};
     }
     stream_->Flush();
     flow_.Advance();
-    const bool is_answered = flow_.GetBacklogBytes() == 0 && !HasOperations();
+    const bool is_answered = flow_.GetBacklogBytes() == 0 && !HasOperations() &&
+                             !(IsOpen() && session_ != nullptr && session_->HasPartialReply());
+    // A client that closes with the final alert of TLS unread sends a reset, and so looks failed.
+    const bool must_delay_alert = has_quit_ && !has_recent_input_ &&
+                                  client_.transport == Transport::kTls &&
+                                  core_.GetDeliveryTracker().HasWritten(*this);
     if (is_answered && has_input_ended_) {
       CloseAfterLinger();
-    } else if (is_answered && state_ == State::kClosing &&
+    } else if (is_answered && state_ == State::kClosing && !must_delay_alert &&
                !std::exchange(has_output_ended_, true)) {
       // A client that keeps sending would otherwise notice the close only after kCloseTimeout.
       stream_->ShutDownOutput();
@@ -126,6 +171,8 @@ void Connection::Close() {
 size_t Connection::OnReceive(std::string_view input) {
   if (state_ == State::kClosing) {
     has_recent_input_ = true;
+    is_interrupted_ |= !has_quit_;
+    if (!has_output_ended_) core_.Schedule(*this);
     return input.size();
   }
   if (session_ == nullptr) {
@@ -178,7 +225,12 @@ size_t Connection::ProcessInput(std::string_view input) {
   core_.GetRequestMonitor().FinishInput(*this, /*was_stalled=*/true);
   if (IsRunning() && input.size() > stalled_bytes_) {
     arrival_time_ = stalled_bytes_ == 0 ? slice_time_ : core_.GetLoop().GetTime();
-    if (is_awaiting_input_) drain_time_ = arrival_time_;
+    if (HasSentAllReplies() && !shedder_.IsPermanent()) {
+      pipeline_start_time_ = arrival_time_;
+      has_pipeline_write_ = false;
+      is_drained_ = core_.IsStopping();
+    }
+    if (std::exchange(is_awaiting_input_, false)) drain_time_ = arrival_time_;
     min_arrival_time_ = drain_time_;
     if (!stream_->HasPendingInput()) drain_time_ = arrival_time_;
     stalled_bytes_ = input.size();
@@ -216,7 +268,8 @@ bool Connection::MoveIfUnbalanced(size_t input_bytes) {
   const bool is_movable =
       IsRunning() && client_.is_authenticated && input_bytes <= core_.GetLimits().small_bytes &&
       !stream_->HasReadAheadInput() && !HasOperations() && !order_.HasFences() &&
-      flow_.GetBacklogBytes() == 0 && session_->IsBetweenRequests();
+      flow_.GetBacklogBytes() == 0 && session_->IsBetweenRequests() &&
+      (is_awaiting_input_ || !has_pipeline_write_) && !shedder_.IsPermanent();
   Core* const target = core_.GetBalancer().RestartLoad(load_, is_movable);
   if (target == nullptr) return false;
   SLOTKV_PROBE("frontend.connection_moved");

@@ -40,6 +40,15 @@ class Connection final : public RequestContext, private io::StreamHandler {
   // Returns whether every request that has arrived has started.
   bool IsAwaitingInput() const { return is_awaiting_input_; }
   bool HasAnsweredAllInput() const { return is_awaiting_input_ && !HasOperations(); }
+  // A *pipeline* begins with input that arrives when all earlier replies are sent. Its client may
+  // read no reply until it has sent all of it, and resends all of it if the connection fails.
+  Instant GetPipelineStartTime() const { return pipeline_start_time_; }
+  // Records that a RESP write starts. Returns whether it is the first of its pipeline.
+  bool RecordPipelineWrite() { return !std::exchange(has_pipeline_write_, true); }
+  // Returns whether the node is stopping, and has finished the last pipeline of this connection.
+  bool IsDrained() const { return is_drained_; }
+  // Returns whether the client may resend commands although its host acknowledges all output.
+  bool IsInterrupted() const { return is_interrupted_; }
   const protocol::WriteOrigin* FindUnansweredWrite() const {
     return session_ == nullptr ? nullptr : session_->FindUnansweredWrite();
   }
@@ -70,6 +79,8 @@ class Connection final : public RequestContext, private io::StreamHandler {
 
   // Discards further input, and closes the connection once its replies are sent.
   void CloseAfterReplies();
+  // The same at the request of the client, which then expects no reply to later input.
+  void Quit();
   // Calls Close() in a later task.
   void ScheduleClose();
   void Close();
@@ -80,6 +91,9 @@ class Connection final : public RequestContext, private io::StreamHandler {
   // Sends output, resumes input or closes, as far as the state allows.
   void Advance();
   void FlushResults() { session_->FlushResults(); }
+  // Call it periodically while the node stops. Returns whether the connection may be closed once
+  // its writes have their replies. If `must_shed`, the rest of its pipeline gets errors.
+  bool DrainPipeline(bool must_shed);
 
  private:
   static constexpr std::chrono::seconds kAuthenticationTimeout{5};
@@ -99,6 +113,9 @@ class Connection final : public RequestContext, private io::StreamHandler {
   // Passes this connection of a peer to NodeState::accept_tunnel. Returns the bytes consumed.
   size_t AcceptTunnel();
 
+  bool HasSentAllReplies() const { return HasAnsweredAllInput() && stream_->GetOutputBytes() == 0; }
+  // Call it before each reply that an operation has delayed.
+  void DetectClientTimeout();
   size_t ProcessInput(std::string_view input);
   // Finds memory for the incomplete request `input`, or refuses it. Returns the bytes consumed.
   size_t AdmitPartialRequest(std::string_view input);
@@ -115,6 +132,12 @@ class Connection final : public RequestContext, private io::StreamHandler {
   bool has_output_ended_ = false;
   bool has_recent_input_ = false;  // While closing.
   bool is_awaiting_input_ = true;
+  bool has_pipeline_write_ = false;
+  bool is_drained_ = false;
+  bool is_interrupted_ = false;
+  bool has_quit_ = false;
+  bool has_checked_hang_up_ = false;
+  uint8_t idle_poll_count_ = 0;  // Of DrainPipeline(), minus the polls that have found input.
   FlowControl flow_{core_, *this};
   SlotOrder order_{*this};
   CommandShedder shedder_;
@@ -123,6 +146,7 @@ class Connection final : public RequestContext, private io::StreamHandler {
   std::unique_ptr<io::Timer> timer_;  // Limits authentication and closing.
 
   Instant slice_time_;
+  Instant pipeline_start_time_;
   Instant min_arrival_time_;
   Instant drain_time_;  // Of the latest receive that has emptied the socket.
   Instant close_deadline_;

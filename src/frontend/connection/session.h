@@ -44,6 +44,8 @@ class Session {
   // Unless `may_close`, it sends nothing if a competing write could cause that.
   virtual void SendReplyType(uint64_t /*sequence*/, bool /*has_previous_value*/,
                              bool /*may_close*/) {}
+  // Returns whether more of a reply follows, although no operation may be in flight.
+  virtual bool HasPartialReply() const { return false; }
   // Writes the results that were waiting to share a frame.
   virtual void FlushResults() {}
   // The kernel has taken all output.

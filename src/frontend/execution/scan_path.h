@@ -27,6 +27,7 @@ struct ScanRequest {
   bool has_restarted = false;
   bool includes_later_slots = false;         // Up to the first that this node does not serve.
   std::shared_ptr<const SlotSet> led_slots;  // If not null, the other slots are skipped.
+  std::optional<uint64_t> cursor_tag;  // With `led_slots`: identifies them in the next cursor.
   // How many leading bits of a hash the protocol's cursor holds. A page advances them.
   int cursor_hash_bits = 64;
   bool includes_values = false;

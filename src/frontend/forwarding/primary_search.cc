@@ -97,4 +97,20 @@ protocol::NodeList SelectShard(const PrimarySearch& search, const protocol::Slot
   return nodes;
 }
 
+protocol::NodeList SelectShardWithStableRoles(uint64_t source_id, const protocol::SlotMap& map,
+                                              NodeId primary) {
+  std::vector<NodeId> nodes;
+  for (const auto& [node, info] : map.nodes) nodes.push_back(node);
+  std::ranges::sort(nodes, {}, [&](NodeId node) { return ComputeRank(source_id, node); });
+  // One of the highest two is the primary while at most one node is down.
+  if (nodes.size() > 2) nodes.resize(nodes.size() - 2);
+  protocol::NodeList shard = {primary};
+  for (const NodeId node : nodes) {
+    if (node != primary && map.IsUp(node) && shard.size() < protocol::kReplicaCount) {
+      shard.push_back(node);
+    }
+  }
+  return shard;
+}
+
 }  // namespace slotkv::frontend

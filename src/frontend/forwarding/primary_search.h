@@ -65,5 +65,9 @@ NodeId AdvancePrimarySearch(PendingRead& query);
 // A client that `reads_from_replicas` gets none, since its reads there would overtake its writes.
 protocol::NodeList SelectShard(const PrimarySearch& search, const protocol::SlotMap& map,
                                bool reads_from_replicas);
+// Returns `primary`, and up to two nodes that follow it as primaries last. The asyncio client of
+// redis-py keeps the first role that it has seen for an address.
+protocol::NodeList SelectShardWithStableRoles(uint64_t source_id, const protocol::SlotMap& map,
+                                              NodeId primary);
 
 }  // namespace slotkv::frontend

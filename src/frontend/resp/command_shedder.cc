@@ -9,8 +9,10 @@ namespace {
 using ParseResult = protocol::RespRequestParser::Result;
 
 // Clients do not retry UNAVAILABLE.
-constexpr std::string_view kRefusal =
+constexpr std::string_view kMemoryRefusal =
     "-UNAVAILABLE this connection stalled while memory was short; the command had no effect\r\n";
+constexpr std::string_view kStopRefusal =
+    "-UNAVAILABLE this node is stopping; the command had no effect\r\n";
 constexpr size_t kCommandsPerSlice = FlowControl::kSliceWork / Connection::kItemWork;
 
 // No command between MULTI and EXEC may run, even if the shedding starts or ends between them.
@@ -51,8 +53,9 @@ size_t CommandShedder::DiscardCommands(Connection& connection, protocol::RespReq
 }
 
 void CommandShedder::WriteRefusals(io::Stream& stream) {
-  const size_t count = std::min(refusal_count_, kGuaranteedBytes / kRefusal.size());
-  for (size_t index = 0; index < count; ++index) stream.Write(kRefusal);
+  const std::string_view refusal = is_permanent_ ? kStopRefusal : kMemoryRefusal;
+  const size_t count = std::min(refusal_count_, kGuaranteedBytes / refusal.size());
+  for (size_t index = 0; index < count; ++index) stream.Write(refusal);
   refusal_count_ -= count;
 }
 

@@ -15,6 +15,9 @@ class Connection;
 class CommandShedder {
  public:
   void Start() { is_active_ = true; }
+  // For a node that is stopping.
+  void StartPermanently() { is_active_ = is_permanent_ = true; }
+  bool IsPermanent() const { return is_permanent_; }
   bool IsActive() const { return is_active_; }
   bool HasRefusals() const { return refusal_count_ > 0; }
 
@@ -25,10 +28,11 @@ class CommandShedder {
   // Requires: the replies of all earlier commands are sent.
   void WriteRefusals(io::Stream& stream);
   // Commands run again once the socket has taken the last error.
-  void OnOutputDrained() { is_active_ = HasRefusals(); }
+  void OnOutputDrained() { is_active_ = is_permanent_ || HasRefusals(); }
 
  private:
   bool is_active_ = false;
+  bool is_permanent_ = false;
   size_t refusal_count_ = 0;  // Zero unless `is_active_`.
 };
 

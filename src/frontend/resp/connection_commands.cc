@@ -77,7 +77,7 @@ void ExecuteEcho(CommandCall& call) { call.reply.AddBulkString(call.arguments[1]
 
 void ExecuteQuit(CommandCall& call) {
   call.reply.AddSimpleString("OK");
-  call.session.GetConnection().CloseAfterReplies();
+  call.session.GetConnection().Quit();
 }
 
 void ExecuteAuth(CommandCall& call) {

@@ -7,19 +7,26 @@
 namespace slotkv::frontend {
 namespace {
 
-// From its lowest bit, a cursor holds the slot, a nonce and the leading bits of the next hash.
+// From its lowest bit, a cursor holds the slot, a nonce or tag, and the leading bits of the next
+// hash.
 constexpr int kSlotBits = 14;
 constexpr int kNonceBits = 15;
+constexpr uint64_t kNonceCount = uint64_t{1} << kNonceBits;
 // Marks an entry whose cursor has not been redeemed.
 constexpr uint64_t kOutstandingFlag = uint64_t{1} << 63;
 
 }  // namespace
 
-uint64_t CursorTable::IssueCursor(SlotId slot, uint64_t next_hash, uint64_t order_id) {
+bool CursorTable::HasTag(uint64_t cursor, uint64_t tag) {
+  return (cursor >> kSlotBits) % kNonceCount == tag % kNonceCount;
+}
+
+uint64_t CursorTable::IssueCursor(SlotId slot, uint64_t next_hash, uint64_t order_id,
+                                  std::optional<uint64_t> tag) {
   const uint64_t hash_bits = next_hash >> (64 - kHashBits);
-  if (hash_bits == 0) return slot;
+  if (hash_bits == 0) return tag.value_or(0) % kNonceCount << kSlotBits | slot;
   const uint64_t random_bits = ComputeChecksum(AsBytes(issued_count_.fetch_add(1)), order_id);
-  const uint64_t nonce = random_bits >> (64 - kNonceBits);
+  const uint64_t nonce = tag.value_or(random_bits >> (64 - kNonceBits)) % kNonceCount;
   const uint64_t cursor = (hash_bits << kNonceBits | nonce) << kSlotBits | slot;
   const std::span set = GetSet(cursor);
   for (std::atomic<uint64_t>& entry : set) {

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <atomic>
+#include <optional>
 #include <span>
 
 #include "base/types.h"
@@ -17,10 +18,13 @@ class CursorTable {
   static constexpr int kHashBits = 24;
 
   static SlotId GetSlot(uint64_t cursor) { return cursor % kSlotCount; }
+  // Returns whether `cursor` was issued with `tag`, of which it holds the low 15 bits.
+  static bool HasTag(uint64_t cursor, uint64_t tag);
 
   // `order_id` identifies the process. The result is below 2^53, since some JavaScript clients keep
   // a cursor in a double.
-  uint64_t IssueCursor(SlotId slot, uint64_t next_hash, uint64_t order_id);
+  uint64_t IssueCursor(SlotId slot, uint64_t next_hash, uint64_t order_id,
+                       std::optional<uint64_t> tag = std::nullopt);
   // Returns the hash at which the slot of `cursor` continues. Its entry may then be replaced.
   uint64_t RedeemCursor(uint64_t cursor);
 

@@ -36,6 +36,18 @@ bool ReadsFromReplicas(const ClientState& client) {
   return client.allows_follower_reads && !client.name.starts_with("ioredis-cluster(refresher)");
 }
 
+void AddShardReply(const Core& core, const ClientState& client, const PrimarySearch& search,
+                   RespWriter& writer) {
+  const protocol::SlotMap& map = core.GetMap();
+  protocol::NodeList nodes = SelectShard(search, map, ReadsFromReplicas(client));
+  if (!nodes.empty() && search.format == TopologyFormat::kSlots &&
+      client.library_name.starts_with("redis-py")) {
+    nodes = SelectShardWithStableRoles(search.source_id, map, nodes.front());
+    if (ReadsFromReplicas(client)) return AddSlotsWithUnusedReplicas(map, nodes, writer);
+  }
+  AddSingleShard(map, core.GetNode().options.node, nodes, search.format, writer);
+}
+
 // Returns whether `operation` is for the leader of one slot.
 bool IsRoutable(const Operation& operation) {
   return operation.type != OperationType::kControl && operation.type != OperationType::kScan &&
@@ -74,11 +86,8 @@ RespSession::RespSession(Connection& connection)
       forwards_commands_(core_.GetNode().ForwardsCommands()) {}
 
 size_t RespSession::ProcessInput(std::string_view input) {
-  if (CommandShedder& shedder = connection_.GetShedder(); shedder.IsActive()) [[unlikely]] {
-    fetch_.reset();
-    if (multi_read_ == nullptr) return shedder.DiscardCommands(connection_, parser_, input);
-    if (!multi_read_->IsStreaming())
-      multi_read_->Fail("UNAVAILABLE no memory is available for this request");
+  if (connection_.GetShedder().IsActive() || !detached_command_.empty()) [[unlikely]] {
+    return ShedInput(input);
   }
   protocol::RespCommand& command = core_.GetCommand();
   const ReadStage& stage = core_.GetReadPath().GetStage();
@@ -147,6 +156,51 @@ size_t RespSession::ProcessInput(std::string_view input) {
   }
   core_.ShrinkCommand();
   return offset;
+}
+
+size_t RespSession::ShedInput(std::string_view input) {
+  CommandShedder& shedder = connection_.GetShedder();
+  if (multi_read_ == nullptr) {
+    fetch_.reset();
+    return shedder.DiscardCommands(connection_, parser_, input);
+  }
+  size_t offset = 1;
+  if (detached_command_.empty()) {
+    if (!multi_read_->IsStreaming()) {
+      multi_read_->Fail("UNAVAILABLE no memory is available for this request");
+    }
+    offset = multi_read_->GetCommandSize();
+    SetDetachedCommand(input.substr(0, offset));
+  }
+  shedder.Start();
+  offset += shedder.DiscardCommands(connection_, parser_, input.substr(offset));
+  // A stall would pause the input, so the read continues only while the client takes its reply.
+  while (connection_.IsRunning()) {
+    connection_.GetStream().Flush();
+    if (connection_.GetFlowControl().IsOutputBlocked()) break;
+    if (barrier_ != nullptr || (fetch_ != nullptr && !fetch_->IsDone())) {
+      connection_.SetStall(Stall::kOperation);
+    } else if (ContinueMultiRead(detached_command_) > 0) {
+      SetDetachedCommand({});
+      if (!connection_.IsOpen()) shedder = {};  // No error may follow a truncated reply.
+      connection_.ScheduleAdvance();
+      return offset;
+    }
+  }
+  if (connection_.GetFlowControl().IsOutputBlocked() &&
+      (connection_.GetStall() == Stall::kBacklog || connection_.GetStall() == Stall::kMemory)) {
+    connection_.SetStall(Stall::kYield);
+  }
+  return offset - 1;
+}
+
+void RespSession::SetDetachedCommand(std::string_view command) {
+  std::string(command).swap(detached_command_);
+  connection_.ChargeOperation(detached_command_charge_, command.size(), /*is_held=*/true);
+}
+
+void RespSession::OnRepliesSent() {
+  if (!detached_command_.empty() && connection_.IsRunning()) connection_.Resume();
 }
 
 void RespSession::RefuseRequest(Refusal refusal) {
@@ -240,6 +294,7 @@ bool RespSession::SendReplyRemainder(const PendingWrite& write) {
 void RespSession::DiscardResults() {
   fetch_.reset();
   multi_read_.reset();
+  SetDetachedCommand({});
   while (!operations_.IsEmpty()) {
     Operation& operation = operations_.Pop();
     if (operation.is_done || operation.is_queued) connection_.ReleaseOperation(operation);
@@ -358,7 +413,8 @@ PendingWrite* RespSession::StartWrite(WriteRequest request) {
   core_.RecordKeyUse(connection_.GetClient());
   request.is_forwarded = ShouldForward(slot, /*allows_follower=*/false);
   // A node that stops leaves the write unanswered, so that the client sends it to another.
-  if ((forwards_commands_ && path.IsStopped()) || order_.IsChainInterrupted(slot)) {
+  if ((forwards_commands_ && (connection_.IsDrained() || path.IsStopped())) ||
+      order_.IsChainInterrupted(slot)) {
     connection_.SetStall(Stall::kOperation);
     return nullptr;
   }
@@ -643,11 +699,8 @@ void RespSession::SendReply(const Operation& operation) {
     }
   } else if (const auto& read = static_cast<const PendingRead&>(operation);
              read.type == OperationType::kPrimarySearch) {
-    const auto search = LoadFixed<PrimarySearch>(read.keys.data());
-    const NodeId self = core_.GetNode().options.node;
-    AddSingleShard(core_.GetMap(), self,
-                   SelectShard(search, core_.GetMap(), ReadsFromReplicas(connection_.GetClient())),
-                   search.format, writer);
+    AddShardReply(core_, connection_.GetClient(), LoadFixed<PrimarySearch>(read.keys.data()),
+                  writer);
   } else if (read.state.status == ReadStatus::kOvertaken) {
     writer.AddError(
         "ERR the value was unreadable, and a later write of this connection has started");

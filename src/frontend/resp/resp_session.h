@@ -34,6 +34,8 @@ class RespSession final : public Session {
   const protocol::WriteOrigin* FindUnansweredWrite() const override;
   void SendReplyType(uint64_t sequence, bool has_previous_value, bool may_close) override;
   void DiscardResults() override;
+  void OnRepliesSent() override;
+  bool HasPartialReply() const override { return multi_read_ != nullptr; }
 
   // For the handlers of commands. These may stall the connection instead of having any effect.
 
@@ -61,6 +63,8 @@ class RespSession final : public Session {
   void WriteReply(std::string_view reply);
 
  private:
+  // Takes the role of ProcessInput() while the CommandShedder is active.
+  size_t ShedInput(std::string_view input);
   // Adds the command to the stage if it is a GET that may start now.
   bool StageGet(const protocol::RespCommand& command, size_t end_offset);
   bool StageKey(std::string_view key, size_t end_offset);
@@ -73,6 +77,7 @@ class RespSession final : public Session {
   size_t ConsumeFetchedKeys(size_t count);
   // `input` begins with the command of `multi_read_`. Returns its size once it has ended, or 0.
   size_t ContinueMultiRead(std::string_view input);
+  void SetDetachedCommand(std::string_view command);
   void AddToMultiRead(const PendingRead& read);
   // Writes the run of available values that begins at key `begin`. Returns where it ends.
   size_t WriteStagedValues(size_t begin, size_t count);
@@ -120,7 +125,11 @@ class RespSession final : public Session {
   std::unique_ptr<CommandRouter> router_;  // Null until a command is forwarded.
   std::unique_ptr<RemoteFetch> fetch_;     // Of the next keys of the input.
   std::unique_ptr<MultiRead> multi_read_;
-  std::string_view command_input_;  // Of the current command.
+  // The command of `multi_read_`, once the shedder has consumed the input behind it. The first byte
+  // of the input then belongs to no command, and stays so that the stream keeps delivering it.
+  std::string detached_command_;
+  Operation detached_command_charge_;  // Only holds the memory.
+  std::string_view command_input_;     // Of the current command.
   const bool forwards_commands_;
   uint32_t next_tag_ = 0;
   char sent_reply_type_ = 0;  // Of the first operation, after SendReplyType().

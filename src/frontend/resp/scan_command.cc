@@ -96,6 +96,13 @@ void ExecuteScan(CommandCall& call) {
     return call.session.StartQuery(OperationType::kClusterScan, request->slot,
                                    Arguments(arguments).first(options.pattern ? 5 : 3));
   }
+  // A slot that moves could be behind the cursor of its new leader, and ahead of that of the old.
+  const uint64_t tag = core.GetScanPath().GetOrderId() + core.GetLedSlotsVersion();
+  if (cursor != 0 && !CursorTable::HasTag(cursor, tag)) {
+    return call.reply.AddError(
+        "ERR invalid cursor: the slots of this node have changed; restart the scan of all nodes");
+  }
+  request->cursor_tag = tag;
   request->led_slots = core.GetLedSlots();
   request->next_hash = core.GetNode().scan_cursors.RedeemCursor(cursor);
   PendingScan* const scan = core.GetScanPath().StartScan(connection, *std::move(request));
@@ -127,10 +134,11 @@ void AddScanReply(const PendingScan& scan, protocol::RespWriter& reply) {
     protocol::ReadMutation(reader);
   }
   Core& core = *scan.origin;
-  const uint64_t cursor =
-      scan.cursor.is_done ? 0
-                          : core.GetNode().scan_cursors.IssueCursor(
-                                scan.slot, scan.cursor.next_hash, core.GetScanPath().GetOrderId());
+  const uint64_t cursor = scan.cursor.is_done
+                              ? 0
+                              : core.GetNode().scan_cursors.IssueCursor(
+                                    scan.slot, scan.cursor.next_hash,
+                                    core.GetScanPath().GetOrderId(), scan.request.cursor_tag);
   BeginReply(reply, cursor, key_count);
   for (ByteReader reader(scan.GetPuts()); !reader.IsAtEnd();) {
     reply.AddBulkString(protocol::ReadMutation(reader).key);

@@ -55,6 +55,14 @@ void AddSlotsNode(const SlotMap& map, NodeId node, RespWriter& writer) {
   writer.BeginMap(0);
 }
 
+void AddSlotRange(const SlotMap& map, SlotId first, SlotId last, const protocol::NodeList& nodes,
+                  RespWriter& writer) {
+  writer.BeginArray(2 + nodes.size());
+  writer.AddInteger(first);
+  writer.AddInteger(last);
+  for (const NodeId node : nodes) AddSlotsNode(map, node, writer);
+}
+
 std::string EncodeSlots(const SlotMap& map, protocol::RespVersion version) {
   std::map<NodeId, std::string> encoded_nodes;
   for (const auto& [node, info] : map.nodes) {
@@ -184,10 +192,7 @@ void AddSingleShard(const SlotMap& map, NodeId self, const protocol::NodeList& n
   const std::array<RoutedRange, 1> ranges{{{0, kSlotCount - 1, nodes.front()}}};
   if (format == TopologyFormat::kSlots) {
     writer.BeginArray(1);
-    writer.BeginArray(2 + nodes.size());
-    writer.AddInteger(0);
-    writer.AddInteger(kSlotCount - 1);
-    for (const NodeId node : nodes) AddSlotsNode(map, node, writer);
+    AddSlotRange(map, 0, kSlotCount - 1, nodes, writer);
   } else if (format == TopologyFormat::kShards) {
     writer.BeginArray(1);
     AddShard(map, ranges, nodes, writer);
@@ -199,6 +204,13 @@ void AddSingleShard(const SlotMap& map, NodeId self, const protocol::NodeList& n
     }
     writer.AddText(text);
   }
+}
+
+void AddSlotsWithUnusedReplicas(const SlotMap& map, const protocol::NodeList& nodes,
+                                RespWriter& writer) {
+  writer.BeginArray(2);
+  AddSlotRange(map, 0, kSlotCount - 1, {nodes.front()}, writer);
+  AddSlotRange(map, 1, 0, nodes, writer);
 }
 
 std::string FormatNodeName(const SlotMap& map, NodeId node) {

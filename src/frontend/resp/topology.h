@@ -46,6 +46,10 @@ std::string EncodeTopology(const protocol::SlotMap& map, NodeId self, TopologyFo
 // Adds the reply to CLUSTER SLOTS, SHARDS or NODES for a shard of `nodes`, the primary first.
 void AddSingleShard(const protocol::SlotMap& map, NodeId self, const protocol::NodeList& nodes,
                     TopologyFormat format, protocol::RespWriter& writer);
+// Adds a reply to CLUSTER SLOTS in which the first of `nodes` has all slots, and the others are
+// replicas of an empty range. redis-py then reads from none, but can ask them for the map.
+void AddSlotsWithUnusedReplicas(const protocol::SlotMap& map, const protocol::NodeList& nodes,
+                                protocol::RespWriter& writer);
 
 // Returns the 40 hexadecimal digits that name `node` in the Redis Cluster protocol.
 std::string FormatNodeName(const protocol::SlotMap& map, NodeId node);

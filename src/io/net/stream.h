@@ -26,7 +26,8 @@ struct DeliveryState {
   // is an upper bound and is zero only if all of it is.
   uint64_t acknowledged_bytes = 0;
   uint64_t pending_bytes = 0;
-  Duration input_idle_time{};  // Since the kernel last received input.
+  Duration input_idle_time{};    // Since the kernel last received input.
+  Duration segment_idle_time{};  // The same for any segment, such as a FIN.
   // The peer's socket was still open this long ago. It then accepted new output, or the connection.
   std::optional<Duration> open_age;
   bool has_unread_input = false;

@@ -42,6 +42,7 @@ DeliveryState QueryTcpDelivery(int descriptor) {
   return {.acknowledged_bytes = info.tcpi_bytes_acked,
           .pending_bytes = static_cast<uint64_t>(pending_bytes),
           .input_idle_time = std::chrono::milliseconds(info.tcpi_last_data_recv),
+          .segment_idle_time = std::chrono::milliseconds(info.tcpi_last_ack_recv),
           .open_age = pending_bytes == 0 ? GetOpenAge(info) : std::nullopt,
           .has_unread_input = unread_bytes > 0,
           .has_hung_up = info.tcpi_state != kEstablished && info.tcpi_state != kFinWait1 &&

@@ -54,6 +54,14 @@ class ScanTest : public FrontendTest {
     return keys;
   }
 
+  // Returns the reply for the cursor of the first page, which must end at `slot_`.
+  std::string ScanFromSlot(TestClient& client) const {
+    const std::string page = client.Execute({"SCAN", "0"});
+    const uint64_t cursor = std::stoull(page.substr(page.find('\n', page.find('$'))));
+    EXPECT_EQ(cursor % kSlotCount, slot_);
+    return client.Execute({"SCAN", std::to_string(cursor)});
+  }
+
   // Drops the slot after `delay`, and returns whether the scan then took it for an empty one.
   bool ReportsDroppedSlotAsEmpty(Duration delay) {
     GetNode().SetRoute(kTag, RouteKind::kServe);
@@ -114,7 +122,7 @@ TEST_F(ScanTest, RedirectsOrSkipsTheSlotOfAnotherLeader) {
 TEST_F(ScanTest, FailsIfASlotOfItsMapHasAnotherLeader) {
   AddKeys(1);
   GetNode().SetRoute(kTag, RouteKind::kRedirect);
-  EXPECT_THAT(client_.Execute({"SCAN", std::to_string(slot_)}), StartsWith("-TRYAGAIN"));
+  EXPECT_THAT(ScanFromSlot(client_), StartsWith("-TRYAGAIN"));
 }
 
 TEST_F(ScanTest, AdvancesOnceTheExpiredKeysOfAStepAreDeleted) {
@@ -151,7 +159,7 @@ TEST_F(ScanTest, RefusesASlotThatStaysHeld) {
   GetNode().SetRoute(kTag, RouteKind::kHold);
   client_.Send(EncodeScan(slot_));
   EXPECT_EQ(ReadPage(client_).status, KeyStatus::kUnavailable);
-  EXPECT_THAT(Connect().Execute({"SCAN", std::to_string(slot_)}), StartsWith("-TRYAGAIN"));
+  EXPECT_THAT(ScanFromSlot(Connect()), StartsWith("-TRYAGAIN"));
 }
 
 TEST_F(ScanTest, RefusesMalformedItems) {
