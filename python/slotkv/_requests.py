@@ -1,6 +1,7 @@
 """Checks the arguments of calls and interprets their results, for both kinds of client."""
 
 import datetime
+import enum
 import math
 from collections.abc import Callable, Iterable, Mapping, Set
 from typing import Any, Generic, TypeVar
@@ -16,6 +17,12 @@ TimeToLive = float | datetime.timedelta | None
 Result = TypeVar("Result")
 
 _OK_STATUS = bytes([Status.OK])
+
+
+class Omitted(enum.Enum):
+    """The default of a parameter for which None would be ambiguous."""
+
+    OMITTED = enum.auto()
 
 
 class Request(Generic[Result]):
@@ -134,6 +141,13 @@ def _request_outcomes(call: _native.WriteCall, is_conditional: bool) -> Request[
     return Request(call, lambda: [status == Status.OK for status in call.get_statuses()])
 
 
+def _list_expected_value(if_equal: Bytes | Omitted | None) -> list[Bytes] | None:
+    if if_equal is None:  # get() returns it for an absent key.
+        raise TypeError("if_equal must be a value, not None; pass if_absent=True to put an absent "
+                        "key, or omit if_equal to write without a condition")
+    return None if if_equal is Omitted.OMITTED else [if_equal]
+
+
 def prepare_put(
     key: Bytes,
     value: Bytes,
@@ -141,9 +155,9 @@ def prepare_put(
     keep_ttl: bool,
     if_absent: bool,
     if_present: bool,
-    if_equal: Bytes | None,
+    if_equal: Bytes | Omitted,
 ) -> Request[bool]:
-    expected = None if if_equal is None else [if_equal]
+    expected = _list_expected_value(if_equal)
     call = _create_write_call((key,), [value], expected, ttl, keep_ttl, if_absent, if_present)
     return Request(call, lambda: call.get_statuses() == _OK_STATUS)
 
@@ -176,8 +190,8 @@ def prepare_put_many(
     return _request_outcomes(call, if_absent or if_present or if_equal is not None)
 
 
-def prepare_delete(key: Bytes, if_equal: Bytes | None) -> Request[bool]:
-    call = _create_write_call((key,), None, None if if_equal is None else [if_equal])
+def prepare_delete(key: Bytes, if_equal: Bytes | Omitted) -> Request[bool]:
+    call = _create_write_call((key,), None, _list_expected_value(if_equal))
     return Request(call, lambda: call.get_statuses() == _OK_STATUS)
 
 

@@ -10,7 +10,7 @@ from slotkv import _requests, changes
 from slotkv._arrays import Ids
 from slotkv._client_base import ClientBase, ValueAndExpiry, VersionState, copy_names
 from slotkv._import import Import
-from slotkv._requests import Bytes, Pairs, TimeToLive
+from slotkv._requests import Bytes, Omitted, Pairs, TimeToLive
 from slotkv._session import (
     AsyncResult, defer_errors, iterate_in_thread, read_in_thread, run_in_thread
 )
@@ -69,7 +69,7 @@ class AsyncClient(ClientBase):
         keep_ttl: bool = False,
         if_absent: bool = False,
         if_present: bool = False,
-        if_equal: Bytes | None = None,
+        if_equal: Bytes | Omitted = Omitted.OMITTED,
         timeout: float | None = None,
     ) -> AsyncResult[bool]:
         request = _requests.prepare_put(key, value, ttl, keep_ttl, if_absent, if_present, if_equal)
@@ -92,7 +92,11 @@ class AsyncClient(ClientBase):
 
     @defer_errors
     def delete(
-        self, key: Bytes, *, if_equal: Bytes | None = None, timeout: float | None = None
+        self,
+        key: Bytes,
+        *,
+        if_equal: Bytes | Omitted = Omitted.OMITTED,
+        timeout: float | None = None,
     ) -> AsyncResult[bool]:
         return self._session.execute_async(_requests.prepare_delete(key, if_equal), timeout)
 

@@ -9,7 +9,7 @@ from slotkv import _requests, changes
 from slotkv._arrays import Ids
 from slotkv._client_base import ClientBase, ValueAndExpiry, VersionState
 from slotkv._import import Import
-from slotkv._requests import Bytes, Pairs, TimeToLive
+from slotkv._requests import Bytes, Omitted, Pairs, TimeToLive
 from slotkv.table import RowsAndMask, Table, prepare_get_rows, prepare_put_rows, prepare_update
 from slotkv.training import Initializer, Optimizer, encode_options
 
@@ -56,7 +56,7 @@ class Client(ClientBase):
         keep_ttl: bool = False,
         if_absent: bool = False,
         if_present: bool = False,
-        if_equal: Bytes | None = None,
+        if_equal: Bytes | Omitted = Omitted.OMITTED,
         timeout: float | None = None,
     ) -> bool:
         """Durably writes `value`. Returns False, and writes nothing, if a condition fails.
@@ -85,7 +85,11 @@ class Client(ClientBase):
         return self._session.execute(request, timeout)
 
     def delete(
-        self, key: Bytes, *, if_equal: Bytes | None = None, timeout: float | None = None
+        self,
+        key: Bytes,
+        *,
+        if_equal: Bytes | Omitted = Omitted.OMITTED,
+        timeout: float | None = None,
     ) -> bool:
         """Deletes the key, whether or not it exists. Returns False only if `if_equal` fails."""
         return self._session.execute(_requests.prepare_delete(key, if_equal), timeout)

@@ -17,6 +17,7 @@ from numpy.typing import NDArray
 from slotkv import _native
 from slotkv._arrays import convert_ids
 from slotkv._dtypes import convert_to_float32
+from slotkv._requests import Result
 from slotkv.errors import UnknownOutcomeError
 from slotkv.table import Table
 
@@ -29,6 +30,21 @@ _GRADIENT_ERRORS = (ValueError, ArithmeticError)
 def _get_executor(fork_count: int) -> concurrent.futures.ThreadPoolExecutor:
     """A forked child has none of its parent's threads, and another `fork_count`."""
     return concurrent.futures.ThreadPoolExecutor(_MAX_THREAD_COUNT, "slotkv-torch")
+
+
+def _submit(function: Callable[[], Result]) -> "concurrent.futures.Future[Result]":
+    """Runs `function` in the background, or at once if the main thread has returned."""
+    try:
+        return _get_executor(_native.get_fork_count()).submit(function)
+    except RuntimeError as error:
+        if "shutdown" not in str(error):  # After any other error, `function` may be queued.
+            raise
+    future: concurrent.futures.Future[Result] = concurrent.futures.Future()
+    try:
+        future.set_result(function())
+    except Exception as error:
+        future.set_exception(error)
+    return future
 
 
 @dataclasses.dataclass
@@ -53,8 +69,7 @@ class _BackwardPass:
         self.steps: list[Callable[[], None]] = []
 
     def apply_steps(self) -> None:
-        executor = _get_executor(_native.get_fork_count())
-        futures = [executor.submit(step) for step in self.steps]
+        futures = [_submit(step) for step in self.steps]
         errors = [error for future in futures if (error := future.exception()) is not None]
         if errors:
             # A trainer that skips invalid gradients must still learn of a failed request.
@@ -167,7 +182,7 @@ class EmbeddingBag(torch.nn.Module):
         prefetch = _Prefetch((self.table, fork_count), input_ids, np.zeros(input_ids.shape, bool))
         with _LOCK:
             _PREFETCHES.add(prefetch)
-        prefetch.lookup = _get_executor(fork_count).submit(_fetch_rows, self.table, input_ids)
+        prefetch.lookup = _submit(functools.partial(_fetch_rows, self.table, input_ids))
         with _LOCK:
             self._prefetches.append(prefetch)
             if len(self._prefetches) > _MAX_PREFETCH_COUNT:
@@ -227,9 +242,13 @@ class EmbeddingBag(torch.nn.Module):
         return lookup
 
     def _queue_update(
-        self, table: Table, ids: NDArray[Any], padding_index: int | None, gradient: torch.Tensor
+        self,
+        table: Table,
+        ids: NDArray[Any],
+        padding_index: int | None,
+        gradient: "torch.Tensor | None",  # None if the loss does not depend on this call.
     ) -> None:
-        if self.learning_rate is None or not self._requires_grad:
+        if gradient is None or self.learning_rate is None or not self._requires_grad:
             return
         gradients = gradient.detach().cpu().numpy()
         if padding_index is not None:

@@ -1,5 +1,6 @@
 """EmbeddingBag gives the results of PyTorch's module, or raises."""
 
+import sys
 import threading
 import tracemalloc
 
@@ -141,6 +142,35 @@ def test_requires_grad_freezes_the_rows(client):
     assert not module.requires_grad_(False)(INPUT).requires_grad
     take_step(module.requires_grad_())
     assert read_row(module) == -1
+
+
+def test_call_without_a_gradient_takes_no_step(client):
+    used, unused = create_module(client), create_module(client)
+    output = checkpoint(lambda rows, _: rows * 1, used(INPUT), unused(INPUT), use_reentrant=True)
+    output.sum().backward()
+    assert (read_row(used), read_row(unused)) == (-1, 0)
+
+
+def test_thread_trains_after_the_main_thread_has_returned(
+    client, shared_cluster, python_environment
+):
+    module = create_module(client)
+    source = f"""if True:
+        import threading, torch, slotkv.torch
+        client = slotkv.Client("{shared_cluster.seed}", password="", timeout=120)
+        table = client.open_table("table@{module.table.version}")
+        module = slotkv.torch.EmbeddingBag(table, learning_rate=1)
+
+        def train():
+            threading.main_thread().join()
+            module.prefetch(torch.tensor([[1]]))
+            module(torch.tensor([[1]])).sum().backward()
+
+        threading.Thread(target=train).start()
+    """
+    result = shared_cluster.programs.run_command(sys.executable, "-c", source,
+                                                 environment=python_environment)
+    assert read_row(module) == -1, result.stderr
 
 
 @mark_known_bug("a parent module freezes only parameters")
