@@ -49,6 +49,9 @@ struct SlotAssignment {
   // Until the next activation, the seal needs these nodes' answers: in a forced recovery instead of
   // those of the active voters, and after a restore of the metadata in addition to them.
   NodeList recovery_sources;
+  // Unless it is empty, a node substitutes for a failed target, and the slot returns to these nodes
+  // once they are all up.
+  NodeList original_target;
 
   bool IsRecoveryForced() const { return recovery_epoch > active.epoch; }
 
@@ -57,7 +60,8 @@ struct SlotAssignment {
   // Returns whether `node` must keep its replica of the slot.
   bool NamesNode(NodeId node) const {
     return active.HasNode(node) || (pending && pending->HasNode(node)) ||
-           ContainsNode(target, node) || ContainsNode(recovery_sources, node);
+           ContainsNode(target, node) || ContainsNode(recovery_sources, node) ||
+           ContainsNode(original_target, node);
   }
 
   // Returns whether the preferred leader is a learner that can take the place of the active leader,

@@ -13,9 +13,11 @@ namespace {
 
 // etcd and the map files of an upgraded cluster still hold maps of the earlier versions.
 constexpr uint8_t kMinFormatVersion = 1;
-constexpr uint8_t kFormatVersion = 3;
+constexpr uint8_t kFormatVersion = 4;
 // Before it, a map had no lineage, and the table catalog was in keys.
 constexpr uint8_t kFirstCatalogFormatVersion = 3;
+// Before it, a map had no CatalogRecovery and no original targets.
+constexpr uint8_t kFirstOriginalTargetFormatVersion = 4;
 // One varint holds the state of a node in these low bits, and its impairment above them.
 constexpr int kNodeStateBitCount = 2;
 constexpr uint64_t kNodeStateMask = (1 << kNodeStateBitCount) - 1;
@@ -56,9 +58,10 @@ void AppendAssignment(std::string& output, const SlotAssignment& assignment) {
   AppendNodeIds(output, assignment.target);
   AppendVarint(output, assignment.recovery_epoch);
   AppendNodeIds(output, assignment.recovery_sources);
+  AppendNodeIds(output, assignment.original_target);
 }
 
-SlotAssignment ReadAssignment(ByteReader& reader, MapVersion version) {
+SlotAssignment ReadAssignment(ByteReader& reader, MapVersion version, uint8_t format_version) {
   SlotAssignment assignment{.active = ReadConfiguration(reader, version)};
   if (Configuration pending = ReadConfiguration(reader, version); pending.epoch != 0) {
     if (pending.epoch <= assignment.active.epoch) reader.Fail();
@@ -67,6 +70,9 @@ SlotAssignment ReadAssignment(ByteReader& reader, MapVersion version) {
   assignment.target = ReadNodeIds<NodeList>(reader, kReplicaCount);
   assignment.recovery_epoch = reader.ReadVarint(version);
   assignment.recovery_sources = ReadNodeIds<NodeList>(reader, kMaxRecoverySourceCount);
+  if (format_version >= kFirstOriginalTargetFormatVersion) {
+    assignment.original_target = ReadNodeIds<NodeList>(reader, kReplicaCount);
+  }
   return assignment;
 }
 
@@ -176,13 +182,14 @@ void AppendRangeChanges(std::string& output, const SlotMap& base, const SlotMap&
       });
 }
 
-std::vector<SlotRange> ReadRangeChanges(ByteReader& reader, MapVersion version) {
+std::vector<SlotRange> ReadRangeChanges(ByteReader& reader, MapVersion version,
+                                        uint8_t format_version) {
   std::vector<SlotRange> ranges;
   for (size_t end_slot = 0; !reader.IsAtEnd();) {
     const size_t first = end_slot + reader.ReadVarint(kSlotCount);
     const size_t last = first + reader.ReadVarint(kSlotCount);
     if (last >= kSlotCount) reader.Fail();
-    AppendRange(ranges, first, last, ReadAssignment(reader, version));
+    AppendRange(ranges, first, last, ReadAssignment(reader, version, format_version));
     end_slot = last + 1;
   }
   return ranges;
@@ -213,6 +220,9 @@ absl::StatusOr<MapDelta> DecodeMapDelta(std::string_view bytes) {
   changes.initial_slot_count = reader.ReadVarint(awaits_placement ? kSlotCount : 0);
   if (format_version >= kFirstCatalogFormatVersion) {
     ReadField(reader, delta.catalog);
+    if (delta.catalog && format_version >= kFirstOriginalTargetFormatVersion) {
+      ReadField(reader, delta.catalog->recovery);
+    }
     changes.lineage = ReadLineage(reader, changes.version);
   } else {
     delta.catalog = {.migration_stage = MigrationStage::kCopying};
@@ -221,7 +231,7 @@ absl::StatusOr<MapDelta> DecodeMapDelta(std::string_view bytes) {
   for (const NodeId node : ReadNodeIds<std::vector<NodeId>>(reader, kMaxNodeCount)) {
     changes.nodes[node] = ReadNodeInfo(reader, changes.version);
   }
-  changes.ranges = ReadRangeChanges(reader, changes.version);
+  changes.ranges = ReadRangeChanges(reader, changes.version, format_version);
   if (!reader.IsValid() || changes.version <= delta.base.version) {
     return absl::InvalidArgumentError("slot map is malformed");
   }
@@ -275,6 +285,7 @@ std::string EncodeMapDelta(const SlotMap& base, const SlotMap& next) {
   AppendNodeIds(output, next.initial_nodes);
   AppendVarint(output, next.initial_slot_count);
   AppendField(output, next.catalog == base.catalog ? std::nullopt : std::optional(next.catalog));
+  if (next.catalog != base.catalog) AppendField(output, next.catalog.recovery);
   AppendLineage(output, next.lineage);
   AppendNodeChanges(output, base, next);
   AppendRangeChanges(output, base, next);

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "control/catalog/catalog_file.h"
 #include "control/metadata/map_file.h"
 #include "protocol/slot_map_codec.h"
 #include "storage/direct_buffer.h"
@@ -59,16 +60,18 @@ MapVersion ReadMapVersion(io::FileSystem& file_system, io::FileHandle file) {
   return version;
 }
 
-// Copies the snapshot of format 1 to kMapFileName, unless that has a map. Returns the stored map's
-// version. The map is required, because no other file of an unbound directory names its cluster.
+// Copies the snapshot of format 1 to kMapFileName, unless that has the same map or a later one:
+// release 0.1.0 may have run again after a later one had created that file. Returns the stored
+// map's version. The map is required, because no other file of an unbound directory names its
+// cluster.
 absl::StatusOr<MapVersion> MigrateMapFile(io::FileSystem& file_system) {
   MapVersion version = 0;
   const auto migrate_file = [&](io::FileHandle file) {
     version = ReadMapVersion(file_system, file);
-    if (version != 0) return absl::OkStatus();
     const auto contents = file_system.ReadSmallFile(kSnapshotFileName);
     SLOTKV_RETURN_IF_ERROR(contents.status());
     const std::string snapshot = contents->value_or("");
+    if (version != 0 && version >= DecodeMapVersion(snapshot)) return absl::OkStatus();
     version = DecodeMapVersion(snapshot);
     if (version == 0) {
       return storage::MakeDirectoryError(
@@ -129,6 +132,15 @@ absl::Status BindPartitionFiles(io::FileSystem& file_system, const Geometry& geo
   return absl::OkStatus();
 }
 
+// The partitions would take the free space before the catalog's migration, which needs them all.
+// A directory without tables needs none, so a failure does not prevent the start.
+void ReserveCatalogSpace(io::FileSystem& file_system) {
+  const absl::Status status = control::CatalogFile::ReserveSpace(file_system);
+  if (status.ok()) return;
+  spdlog::warn("cannot reserve space for {}: {}", control::CatalogFile::kFileName,
+               std::string(status.message()));
+}
+
 }  // namespace
 
 absl::Status MigrateDirectory(io::FileSystem& file_system, const IdentityOptions& options) {
@@ -146,7 +158,11 @@ absl::Status MigrateDirectory(io::FileSystem& file_system, const IdentityOptions
   SLOTKV_RETURN_IF_ERROR(identity.status());
   spdlog::info("migrating the data directory from format {} to {}", layout->version,
                storage::kFormatVersion);
-  if (!is_unbound) return WriteLayoutFile(file_system, geometry);
+  if (!is_unbound) {
+    SLOTKV_RETURN_IF_ERROR(WriteLayoutFile(file_system, geometry));
+    ReserveCatalogSpace(file_system);
+    return absl::OkStatus();
+  }
 
   const absl::StatusOr<MapVersion> map_version = MigrateMapFile(file_system);
   SLOTKV_RETURN_IF_ERROR(map_version.status());
@@ -159,6 +175,7 @@ absl::Status MigrateDirectory(io::FileSystem& file_system, const IdentityOptions
   geometry.max_unbound_epoch = *map_version;
   // The layout goes first, because an earlier release would take a bound manifest for damage.
   SLOTKV_RETURN_IF_ERROR(WriteLayoutFile(file_system, geometry));
+  ReserveCatalogSpace(file_system);
   return BindPartitionFiles(file_system, geometry);
 }
 

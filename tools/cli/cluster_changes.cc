@@ -343,14 +343,30 @@ void RefuseUnmarkedFailures(const json& status, const ClientAccess& access) {
       fmt::join(silent_nodes, ", "));
 }
 
+// Has no effect if any node has the current catalog. The request names no stopped node, so it is
+// refused if a slot has lost a voter meanwhile.
+void RecoverLostCatalog(ClusterSession& session) {
+  constexpr double kTimeoutSeconds = 60;
+  session.Execute({{"command", "force-recover"}, {"confirm", true}});
+  WaitUntil(GetDeadline(kTimeoutSeconds), [&]() -> std::string {
+    if (session.Execute({{"command", "status"}}).at("catalog_recovery_pending") == false) return "";
+    return "the table catalog is not recovered yet; start or remove each node that is down, and "
+           "check the nodes' logs";
+  });
+}
+
 void RunForceRecover(const ChangeFlags& flags) {
   ClusterSession session(flags);
   json request = {{"command", "force-recover"}};
   const json plan = session.Execute(request);
   if (plan.at("slot_count") == 0 && plan.at("replaces_quorum") == false) {
-    PrintResult(flags, plan,
-                "No slot is stopped by voters that are marked down or have restarted.");
-    return RefuseUnmarkedFailures(session.GetInitialStatus(), session.GetAccess());
+    PrintResult(
+        flags, plan,
+        "No slot is stopped by voters that are marked down or have restarted. If no node has "
+        "the current table catalog, --accept-data-loss continues from the newest one.");
+    RefuseUnmarkedFailures(session.GetInitialStatus(), session.GetAccess());
+    if (flags.is_confirmed) RecoverLostCatalog(session);
+    return;
   }
   std::set<NodeId> lost_nodes;
   for (const json& range : plan.at("ranges")) {

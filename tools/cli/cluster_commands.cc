@@ -65,6 +65,7 @@ void RunWaitHealthy(const ClusterFlags& flags) {
   WaitUntil(GetDeadline(flags.timeout_seconds), [&]() -> std::string {
     status = client.GetStatus();
     if (std::string problem = DescribeAvailabilityProblem(status); !problem.empty()) return problem;
+    if (std::string problem = status.value("overfilled_node", ""); !problem.empty()) return problem;
     return CheckLeaderPorts(status, client.access) ? ""
                                                    : status["problems"].back().get<std::string>();
   });

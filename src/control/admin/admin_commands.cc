@@ -175,6 +175,11 @@ absl::StatusOr<json> RunTargetCommand(const json& request, SlotMap& map) {
         "the slots are not placed yet: not all initial nodes have registered");
   }
   const std::vector<SlotRange> old_ranges = map.ranges;
+  // The operator's plan replaces the return from substitutes.
+  SLOTKV_RETURN_IF_ERROR(ChangeAssignments(map, 0, kSlotCount - 1, [](SlotRange& range) {
+    range.assignment.original_target.clear();
+    return absl::OkStatus();
+  }));
   SLOTKV_RETURN_IF_ERROR(kChangeTargets(request, map));
   size_t replica_move_count = 0;
   size_t leader_move_count = 0;
@@ -331,6 +336,7 @@ absl::StatusOr<json> RecoverSlots(const json& request, SlotMap& map) {
   const bool accepts_empty = request.value("accept_empty", json()) == true;
   SlotMap next = map;
   const bool replaces_quorum = ReplaceLostQuorum(next);
+  next.catalog.recovery = std::max(next.catalog.recovery, protocol::CatalogRecovery::kIfLost);
   EvacuateLostNodes(next);
   SplitRangesByHolders(next, *holders_by_slot);
   json ranges = json::array();

@@ -139,6 +139,27 @@ std::vector<std::string> ListProblems(const SlotMap& map,
   return problems;
 }
 
+// Names a node that refuses puts and has a tenth more replicas than the mean, or returns "".
+std::string DescribeOverfilledNode(const SlotMap& map) {
+  std::map<NodeId, NodeCounts> counts = CountSlotsByNode(map);
+  size_t node_count = 0;
+  size_t replica_count = 0;
+  for (const auto& [node, info] : map.nodes) {
+    if (map.IsUp(node) && !info.is_draining) ++node_count;
+    replica_count += counts[node].replicas;
+  }
+  for (const auto& [node, info] : map.nodes) {
+    if (protocol::IsSpaceShortage(info.impairment) &&
+        10 * counts[node].replicas * node_count > 11 * replica_count) {
+      return fmt::format(
+          "node {} refuses puts, and has {} replicas while the mean is {}; run `slotkv cluster "
+          "rebalance`",
+          node, counts[node].replicas, replica_count / node_count);
+    }
+  }
+  return "";
+}
+
 std::map<std::string, size_t> CountSlotsByState(const SlotMap& map,
                                                 const std::set<NodeId>& unreachable_nodes) {
   std::map<std::string, size_t> counts = {
@@ -220,9 +241,11 @@ json DescribeCluster(const SlotMap& map, absl::FunctionRef<bool(NodeId)> is_unre
           {"controller", map.controller.node == kNoNode ? json() : json(map.controller.node)},
           {"healthy", is_replicated && !has_impaired_node && address_conflicts.empty()},
           {"address_conflicts", address_conflicts},
+          {"overfilled_node", DescribeOverfilledNode(map)},
           {"problems", ListProblems(map, unreachable_nodes)},
           {"settled", is_replicated && slots["migrating"] + slots["awaiting_leader_transfer"] == 0},
           {"awaited_nodes", awaited_nodes},
+          {"catalog_recovery_pending", map.catalog.recovery != protocol::CatalogRecovery::kNone},
           {"slots", slots},
           {"nodes", DescribeNodes(map, unreachable_nodes)}};
 }

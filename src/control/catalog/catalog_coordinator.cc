@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/instrumentation.h"
+#include "control/catalog/catalog_recovery.h"
 #include "control/catalog/catalog_requests.h"
 
 namespace slotkv::control {
@@ -86,6 +87,7 @@ void CatalogCoordinator::HandleLegacyKey(const LegacyKeyReply& reply) {
 
 bool CatalogCoordinator::HasWork() const {
   return !commands_.empty() || migration_ || !context_.GetHead().batch.commands.empty() ||
+         context_.GetHead().recovery != protocol::CatalogRecovery::kNone ||
          !protocol::ListSlotTasks(context_.replica.GetCatalog()).empty();
 }
 
@@ -120,6 +122,11 @@ std::optional<CatalogHead> CatalogCoordinator::PlanHead() const {
   if (!context_.replica.IsCurrent()) return std::nullopt;
   CatalogHead head = context_.GetHead();
   if (!std::exchange(head.is_confirmed, true)) return head;
+  if (head.recovery != protocol::CatalogRecovery::kNone && MayReplaceBatch()) {
+    const bool has_lost_maps =
+        std::exchange(head.recovery, {}) == protocol::CatalogRecovery::kAfterLostMaps;
+    return has_lost_maps ? MakeHeadAfterLostMaps(context_) : head;
+  }
   const protocol::CatalogStamp stamp = head.GetStamp();
   std::vector<std::string> commands;
   if (MayReplaceBatch()) {

@@ -31,7 +31,28 @@ size_t GetMaxBatchBytes(size_t snapshot_size) {
   return RoundUp(64 * kKiB + snapshot_size / 8, kBlockBytes);
 }
 
+// Returns how much of each region is reserved for a snapshot record of `size` bytes. The next
+// snapshot also holds what its batches add, and is followed by batches of its own.
+size_t GetReservedBytes(size_t size) {
+  return std::min(size + 2 * GetMaxBatchBytes(size), kRegionBytes);
+}
+
 }  // namespace
+
+absl::Status CatalogFile::ReserveSpace(io::FileSystem& file_system) {
+  const absl::StatusOr<std::vector<std::string>> names = file_system.ListFiles();
+  if (!names.ok() || std::ranges::count(*names, kFileName) > 0) return names.status();
+  const absl::StatusOr<io::FileHandle> file =
+      file_system.OpenFile(kFileName, kRegionCount * kRegionBytes);
+  if (!file.ok()) return file.status();
+  const auto zeros = storage::DirectBuffer::CreateZeroed(GetReservedBytes(kBlockBytes));
+  absl::Status status;
+  for (size_t index = 0; index < kRegionCount; ++index) {
+    status.Update(file_system.WriteFile(*file, index * kRegionBytes, zeros.GetSpan()));
+  }
+  file_system.CloseFile(*file);
+  return status;
+}
 
 absl::Status CatalogFile::Open() {
   if (file_) return absl::OkStatus();
@@ -67,12 +88,17 @@ bool CatalogFile::AcceptRecord(LoadState& load) const {
   const std::string_view payload = buffer_.GetView().substr(sizeof(header), header.payload_size);
   if (ComputeChecksum(payload, position.checksum) != header.checksum) return false;
   if (position.offset == 0) {
-    std::optional<Snapshot> snapshot = DecodeRecord<Snapshot>(payload);
-    if (!snapshot) return false;
-    position.generation = snapshot->generation;
-    position.stamp = snapshot->stamp;
+    Contents contents;
+    ByteReader reader(payload);
+    ReadField(reader, contents.snapshot);
+    if (!reader.IsAtEnd()) ReadField(reader, contents.cluster_id);
+    if (!reader.IsValid() || !reader.IsAtEnd()) return false;
+    position.generation = contents.snapshot.generation;
+    position.stamp = contents.snapshot.stamp;
+    position.cluster_id = contents.cluster_id;
     position.max_offset = buffer_.size() + GetMaxBatchBytes(buffer_.size());
-    load.contents.snapshot = *std::move(snapshot);
+    load.reserved_bytes = std::max(load.reserved_bytes, GetReservedBytes(buffer_.size()));
+    load.contents = std::move(contents);
   } else {
     auto batches = DecodeRecord<std::vector<CatalogBatch>>(payload);
     if (!batches || batches->empty()) return false;
@@ -93,17 +119,22 @@ void CatalogFile::FinishRegion(std::unique_ptr<LoadState> load) {
   load->position = {.region_index = load->position.region_index + 1};
   if (load->position.region_index < kRegionCount) return ReadRecord(std::move(load), kBlockBytes);
   buffer_ = {};
-  if (!load->newest_contents) return load->on_done(std::nullopt);
-  // A process that was killed during a write can leave a record that is intact but not durable.
-  loop_.Sync(*file_, [load = std::move(load)](const absl::Status& status) {
-    load->on_done(status.ok() ? std::move(load->newest_contents) : std::nullopt);
+  const size_t reserved_bytes = std::max(load->reserved_bytes, GetReservedBytes(kBlockBytes));
+  AllocateRegions(0, reserved_bytes, [this, load = std::move(load)]() mutable {
+    if (!load->newest_contents) return load->on_done(std::nullopt);
+    // A process that was killed during a write can leave a record that is intact but not durable.
+    loop_.Sync(*file_, [load = std::move(load)](const absl::Status& status) {
+      load->on_done(status.ok() ? std::move(load->newest_contents) : std::nullopt);
+    });
   });
 }
 
-void CatalogFile::Save(protocol::CatalogStamp stamp, const std::vector<CatalogBatch>& batches,
+void CatalogFile::Save(const std::string& cluster_id, protocol::CatalogStamp stamp,
+                       const std::vector<CatalogBatch>& batches,
                        absl::FunctionRef<std::string()> encode_snapshot, io::IoCallback on_done) {
   if (absl::Status status = Open(); !status.ok()) return on_done(std::move(status));
-  if (!batches.empty() && batches.front().base == end_.stamp && batches.back().result == stamp) {
+  if (!batches.empty() && cluster_id == end_.cluster_id && batches.front().base == end_.stamp &&
+      batches.back().result == stamp) {
     const std::string payload = EncodeRecord(batches);
     if (end_.offset + GetRecordSize(payload.size()) <= std::min(end_.max_offset, kRegionBytes)) {
       Position position = end_;
@@ -112,6 +143,7 @@ void CatalogFile::Save(protocol::CatalogStamp stamp, const std::vector<CatalogBa
     }
   }
   std::string payload = EncodeRecord(Snapshot{end_.generation + 1, stamp, encode_snapshot()});
+  AppendField(payload, cluster_id);
   const size_t size = GetRecordSize(payload.size());
   if (size > kRegionBytes) {
     return on_done(absl::ResourceExhaustedError(
@@ -120,10 +152,10 @@ void CatalogFile::Save(protocol::CatalogStamp stamp, const std::vector<CatalogBa
   const Position position{.region_index = 1 - end_.region_index,
                           .max_offset = size + GetMaxBatchBytes(size),
                           .generation = end_.generation + 1,
-                          .stamp = stamp};
-  // The next snapshot also holds what these batches add, and is followed by batches of its own.
+                          .stamp = stamp,
+                          .cluster_id = cluster_id};
   AllocateRegions(
-      0, std::min(position.max_offset + GetMaxBatchBytes(size), kRegionBytes),
+      0, GetReservedBytes(size),
       [this, position, payload = std::move(payload), on_done = std::move(on_done)]() mutable {
         WriteRecord(position, payload, std::move(on_done));
       });

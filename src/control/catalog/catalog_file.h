@@ -29,6 +29,7 @@ class CatalogFile {
   };
   struct Contents {
     Snapshot snapshot;
+    std::string cluster_id;  // It follows the snapshot in its record. Release 0.4.0 stored none.
     std::vector<protocol::CatalogBatch> batches;
   };
   using LoadCallback = Callback<void(std::optional<Contents>)>;
@@ -36,12 +37,18 @@ class CatalogFile {
   CatalogFile(io::EventLoop& loop, io::FileSystem& file_system)
       : loop_(loop), file_system_(file_system) {}
 
-  // Passes the newest intact contents to `on_done`, possibly before it returns.
+  // Creates the file with the space for a small catalog, unless it exists. Call it before the loops
+  // run, if the catalog must get that space before the partitions grow.
+  static absl::Status ReserveSpace(io::FileSystem& file_system);
+
+  // Passes the newest intact contents to `on_done`, possibly before it returns. Reserves the space
+  // for the next saves, which a copy of the file lacks.
   void Load(LoadCallback on_done);
   // Makes the catalog `stamp` durable: by appending `batches`, if these are consecutive, lead there
   // from the stored catalog and fit, and otherwise as a snapshot. May call `on_done` before it
   // returns. Requires: Load() has finished.
-  void Save(protocol::CatalogStamp stamp, const std::vector<protocol::CatalogBatch>& batches,
+  void Save(const std::string& cluster_id, protocol::CatalogStamp stamp,
+            const std::vector<protocol::CatalogBatch>& batches,
             absl::FunctionRef<std::string()> encode_snapshot, io::IoCallback on_done);
 
  private:
@@ -53,12 +60,14 @@ class CatalogFile {
     uint64_t checksum = 0;  // Of the preceding record. It is the seed of the next checksum.
     uint64_t generation = 0;
     protocol::CatalogStamp stamp;
+    std::string cluster_id;
   };
   struct LoadState {
     LoadCallback on_done;
     Position position;
     Contents contents;  // Up to `position`.
     std::optional<Contents> newest_contents;
+    size_t reserved_bytes = 0;  // Of each region.
   };
 
   absl::Status Open();

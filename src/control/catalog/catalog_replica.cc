@@ -36,9 +36,24 @@ void CatalogReplica::FinishLoad(std::optional<CatalogFile::Contents> contents) {
       stamp_ = batch.result;
     }
     file_stamp_ = stamp_;
+    file_cluster_id_ = contents->cluster_id;
   }
+  DiscardForeignCatalog();
   AdvanceToHead();
   listener_.OnFileChanged();
+}
+
+void CatalogReplica::SetClusterId(std::string_view cluster_id) {
+  cluster_id_ = cluster_id;
+  DiscardForeignCatalog();
+}
+
+void CatalogReplica::DiscardForeignCatalog() {
+  if (cluster_id_.empty() || file_cluster_id_.empty() || file_cluster_id_ == cluster_id_) return;
+  spdlog::error("ignoring {}: it belongs to cluster ID {}; expected {}", CatalogFile::kFileName,
+                std::exchange(file_cluster_id_, {}), cluster_id_);
+  catalog_ = {};
+  stamp_ = file_stamp_ = {};
 }
 
 void CatalogReplica::SetHead(const protocol::CatalogHead& head) {
@@ -83,19 +98,21 @@ void CatalogReplica::AdvanceToHead() {
     unsaved_batches_.push_back(std::move(batch));
   }
   std::erase_if(known_batches_, [&](const CatalogBatch& batch) { return batch.base != stamp_; });
-  if (file_stamp_ == stamp_) {
-    stored_version_ = stamp_.version;
-  } else {
-    save_timer_->StartIfInactive(Duration::zero());
-  }
+  if (file_stamp_ == stamp_) stored_version_ = stamp_.version;
+  if (NeedsSave()) save_timer_->StartIfInactive(Duration::zero());
+}
+
+bool CatalogReplica::NeedsSave() const {
+  return file_stamp_ != stamp_ || (stamp_.version != 0 && file_cluster_id_ != cluster_id_);
 }
 
 void CatalogReplica::SaveCatalog() {
-  if (is_saving_ || file_stamp_ == stamp_) return;
+  if (is_saving_ || !NeedsSave()) return;
   is_saving_ = true;
   if (SLOTKV_PLANTED_BUG("catalog_is_not_saved")) return FinishSave(stamp_, absl::OkStatus());
   file_.Save(
-      stamp_, std::exchange(unsaved_batches_, {}), [this] { return catalog_.Encode(); },
+      cluster_id_, stamp_, std::exchange(unsaved_batches_, {}),
+      [this] { return catalog_.Encode(); },
       [this, stamp = stamp_](const absl::Status& status) { FinishSave(stamp, status); });
 }
 
@@ -107,6 +124,7 @@ void CatalogReplica::FinishSave(CatalogStamp stamp, const absl::Status& status) 
   save_timer_->Start(status.ok() ? Duration::zero() : kSaveRetryDelay);
   if (!status.ok()) return;
   file_stamp_ = stamp;
+  file_cluster_id_ = cluster_id_;
   stored_version_ = stamp.version;
   listener_.OnFileChanged();
 }

@@ -25,6 +25,8 @@ class CatalogReplica {
   // Starts to load the file.
   CatalogReplica(io::EventLoop& loop, io::FileSystem& file_system, Listener& listener);
 
+  // Discards a catalog whose file names another cluster. Call it before SetHead().
+  void SetClusterId(std::string_view cluster_id);
   void SetHead(const protocol::CatalogHead& head);
   // Replaces the catalog, unless `snapshot` is malformed or the known batches do not lead from
   // `stamp` to the head. Returns whether it did. Requires: IsLoaded().
@@ -33,6 +35,8 @@ class CatalogReplica {
   bool IsLoaded() const { return is_loaded_; }
   // Returns whether the catalog is that of the head.
   bool IsCurrent() const { return is_loaded_ && head_stamp_ == stamp_; }
+  // Returns false for an outdated file of release 0.4.0, which names no cluster.
+  bool IsOfKnownCluster() const { return IsCurrent() || !file_cluster_id_.empty(); }
   const protocol::Catalog& GetCatalog() const { return catalog_; }
   protocol::CatalogStamp GetStamp() const { return stamp_; }
   // Returns the latest version that was current and is durable.
@@ -43,13 +47,16 @@ class CatalogReplica {
   // Returns the known batches that lead from `stamp` to the head, or nullopt if some are missing.
   std::optional<std::vector<protocol::CatalogBatch>> FindBatches(
       protocol::CatalogStamp stamp) const;
+  void DiscardForeignCatalog();
   void AdvanceToHead();
+  bool NeedsSave() const;
   void SaveCatalog();
   void FinishSave(protocol::CatalogStamp stamp, const absl::Status& status);
 
   Listener& listener_;
   CatalogFile file_;
   bool is_loaded_ = false;
+  std::string cluster_id_;
   protocol::Catalog catalog_;
   protocol::CatalogStamp stamp_;
   std::optional<protocol::CatalogStamp> head_stamp_;
@@ -57,6 +64,7 @@ class CatalogReplica {
 
   std::vector<protocol::CatalogBatch> unsaved_batches_;  // Consecutive, and ending at `stamp_`.
   protocol::CatalogStamp file_stamp_;
+  std::string file_cluster_id_;
   protocol::CatalogVersion stored_version_ = 0;
   bool is_saving_ = false;
   bool has_save_failed_ = false;

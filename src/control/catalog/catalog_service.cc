@@ -7,6 +7,7 @@ namespace slotkv::control {
 
 void CatalogService::SetMap(std::shared_ptr<const protocol::SlotMap> map) {
   context_.map = std::move(map);
+  replica_.SetClusterId(context_.map->cluster_id);
   replica_.SetHead(context_.GetHead());
   Update();
 }

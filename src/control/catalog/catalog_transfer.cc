@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/instrumentation.h"
+#include "control/catalog/catalog_recovery.h"
 
 namespace slotkv::control {
 namespace {
@@ -15,8 +16,6 @@ constexpr size_t kPageBytes = 32 * kKiB;
 constexpr Duration kPageTimeout = 500ms;
 constexpr Duration kNextNodeDelay = 10ms;
 constexpr Duration kSnapshotLifetime = 4 * kPageTimeout;
-// Exceeds the count of tables that one batch can create.
-constexpr protocol::TableId kRecoveryTableIdGap = 1 << 20;
 
 }  // namespace
 
@@ -103,29 +102,26 @@ void SnapshotFetcher::HandleLoss() {
     if (entry == outdated_versions_.end()) return;
     newest_version = std::max(newest_version, entry->second);
   }
+  const bool is_newest = context_.replica.GetStamp().version == newest_version;
+  const bool may_be_foreign = is_newest && !context_.replica.IsOfKnownCluster() &&
+                              newest_version > map.catalog.batch.result.version;
   if (!std::exchange(has_reported_loss_, true)) {
     spdlog::error("no node has version {} of the table catalog; the newest {} has version {}",
                   map.catalog.GetStamp().version, CatalogFile::kFileName, newest_version);
+    if (may_be_foreign) {
+      spdlog::error(
+          "this node's {} has a later version and names no cluster; remove it and restart",
+          CatalogFile::kFileName);
+    }
   }
-  const bool is_forced = std::ranges::any_of(map.ranges, [&](const protocol::SlotRange& range) {
-    return range.assignment.recovery_epoch > head_version_;
-  });
-  if (is_forced && context_.replica.GetStamp().version == newest_version) RecoverCatalog();
+  const bool is_forced = map.catalog.recovery != protocol::CatalogRecovery::kNone;
+  if (is_forced && is_newest && !may_be_foreign) RecoverCatalog();
 }
 
 void SnapshotFetcher::RecoverCatalog() {
   if (std::exchange(is_recovering_, true)) return;
   SLOTKV_PROBE("catalog.recovery_forced");
-  protocol::CatalogHead head = context_.GetHead();
-  const protocol::CatalogStamp base = context_.replica.GetStamp();
-  head.base_last_table_id =
-      std::min(head.base_last_table_id + kRecoveryTableIdGap, protocol::kMaxTableId);
-  const protocol::LoggedCommand command{.command =
-                                            protocol::RecoverCatalog{head.base_last_table_id}};
-  head.batch = protocol::MakeBatch(base, std::max(base.version, head.batch.result.version),
-                                   {EncodeRecord(command)});
-  head.is_confirmed = true;  // A proposal would make `base` current, with its revoked tokens.
-  context_.ReplaceHead(std::move(head),
+  context_.ReplaceHead(MakeHeadAfterLostCatalog(context_),
                        [this](const absl::Status& /*status*/) { is_recovering_ = false; });
 }
 

@@ -87,6 +87,7 @@ void MarkRestartedNodes(const SlotMap& base, const SlotMap& next, std::vector<Qu
 void OverrideQuorum(SlotMap& map, const NodeSet& nodes) {
   SLOTKV_PROBE("control.quorum_overridden");
   map.lineage.quorum_sets = {{.nodes = nodes}};
+  map.catalog.recovery = protocol::CatalogRecovery::kAfterLostMaps;
 }
 
 }  // namespace slotkv::control

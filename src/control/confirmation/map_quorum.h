@@ -10,7 +10,7 @@
 namespace slotkv::control {
 
 // A restored or forced map skips this many versions, so that it reuses none that was lost.
-inline constexpr MapVersion kRestoreVersionGap = 1 << 20;
+inline constexpr MapVersion kRestoreVersionGap = MapVersion{1} << 33;
 
 // Returns the nodes that should form the quorum set of `map`: those that have a vote and are not
 // marked down. Other running nodes, then `reachable_nodes` that are marked down, and then failed

@@ -125,7 +125,8 @@ void MapStore::Read(const MapPointer& known_map, ReadCallback on_done) {
 void MapStore::Commit(const SlotMap& base, const SlotMap& next, std::string delta,
                       const RegistrationQueueChange& queue_change, CommitCallback on_done) {
   Transaction transaction;
-  if (next.version % kSnapshotInterval == 0 || delta.size() > kMaxStoredDeltaBytes) {
+  if (next.version / kSnapshotInterval != base.version / kSnapshotInterval ||
+      delta.size() > kMaxStoredDeltaBytes) {
     transaction = BuildReplacement(EncodeHead(base, {}), next, {});
   } else {
     transaction.conditions = {{head_key_, EncodeHead(base, {})}};

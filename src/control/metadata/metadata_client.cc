@@ -211,7 +211,11 @@ std::span<const RegistrationRequest> MetadataClient::GetQueuedRegistrations() co
 
 SlotMap MetadataClient::CreateNextMap(const RegistrationRequest* own_request) const {
   SlotMap next = *replica_.GetMap();
-  ++next.version;
+  MapVersion gap = own_request != nullptr ? GetVersionGap(*own_request, next) : 0;
+  for (const RegistrationRequest& request : GetQueuedRegistrations()) {
+    if (gap == 0) gap = GetVersionGap(request, next);
+  }
+  next.version += 1 + gap;
   // It comes first, so that a request of the node's previous process has no effect.
   if (own_request != nullptr) ApplyRegistration(*own_request, next);
   for (const RegistrationRequest& request : GetQueuedRegistrations()) {

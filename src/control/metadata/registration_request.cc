@@ -4,12 +4,24 @@
 
 namespace slotkv::control {
 
-void ApplyRegistration(const RegistrationRequest& request, protocol::SlotMap& map) {
+namespace {
+
+bool IsApplicable(const RegistrationRequest& request, const protocol::SlotMap& map) {
   const protocol::NodeInfo* const current = map.FindNode(request.node);
-  if (request.cluster_id != map.cluster_id ||
-      request.info.incarnation != (current == nullptr ? 0 : current->incarnation)) {
-    return;
-  }
+  return request.cluster_id == map.cluster_id &&
+         request.info.incarnation == (current == nullptr ? 0 : current->incarnation);
+}
+
+}  // namespace
+
+MapVersion GetVersionGap(const RegistrationRequest& request, const protocol::SlotMap& map) {
+  if (request.info.incarnation == 0 || !IsApplicable(request, map)) return 0;
+  return request.info.registration_token % kMaxRestartVersionGap;
+}
+
+void ApplyRegistration(const RegistrationRequest& request, protocol::SlotMap& map) {
+  if (!IsApplicable(request, map)) return;
+  const protocol::NodeInfo* const current = map.FindNode(request.node);
   protocol::NodeInfo info = request.info;
   info.incarnation = map.version;
   info.state = protocol::NodeState::kUp;

@@ -24,4 +24,12 @@ std::string EncodeRegistration(const RegistrationRequest& request);
 // Returns nullopt if `bytes` is malformed.
 std::optional<RegistrationRequest> DecodeRegistration(std::string_view bytes);
 
+// kRestoreVersionGap exceeds the gaps of 8,192 restarts.
+inline constexpr MapVersion kMaxRestartVersionGap = 1 << 20;
+
+// Returns how many versions the successor of `map` skips for `request`: a random count if it
+// restarts a node. Two histories that start from one copy of the cluster thus have different
+// epochs, so a stream cursor of one is not accepted by the other.
+MapVersion GetVersionGap(const RegistrationRequest& request, const protocol::SlotMap& map);
+
 }  // namespace slotkv::control

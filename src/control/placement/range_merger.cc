@@ -21,7 +21,8 @@ bool IsStable(const SlotMap& map, const SlotAssignment& assignment) {
 
 bool CanMerge(const SlotMap& map, const SlotAssignment& left, const SlotAssignment& right) {
   return left.target == right.target && left.recovery_epoch == right.recovery_epoch &&
-         IsStable(map, left) && IsStable(map, right);
+         left.original_target == right.original_target && IsStable(map, left) &&
+         IsStable(map, right);
 }
 
 }  // namespace

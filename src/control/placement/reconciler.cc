@@ -62,6 +62,23 @@ bool IsAwaitedAsVoter(const SlotMap& map, NodeId node) {
   });
 }
 
+// Gives each slot of `map` whose nodes differ from those in `old_ranges` an original target.
+void RecordOriginalTargets(const std::vector<protocol::SlotRange>& old_ranges, SlotMap& map) {
+  std::vector<protocol::SlotRange> ranges;
+  protocol::VisitIntersections(
+      old_ranges, map.ranges,
+      [&](size_t first, size_t last, const auto& old_range, const auto& range) {
+        SlotAssignment assignment = range.assignment;
+        const protocol::NodeList& old_target = old_range.assignment.target;
+        if (assignment.original_target.empty() &&
+            !std::ranges::is_permutation(assignment.target, old_target)) {
+          assignment.original_target = old_target;
+        }
+        protocol::AppendRange(ranges, first, last, assignment);
+      });
+  map.ranges = std::move(ranges);
+}
+
 }  // namespace
 
 void Reconciler::RecordReports(const SlotMap& map, std::span<const SlotReport> reports,
@@ -94,6 +111,7 @@ Instant Reconciler::Reconcile(SlotMap& map, Instant now, const std::set<NodeId>&
   excluded_nodes.insert(full_nodes.begin(), full_nodes.end());
   Instant repair_time = RepairFailedNodes(map, now, full_nodes);
   CancelRepairsOfReturnedNodes(map);
+  RestoreOriginalTargets(map, now);
   repair_time = std::min(repair_time, RetargetStoppedSlots(map, now, full_nodes));
   RestoreRackRule(map, excluded_nodes);
   repair_time = std::min(repair_time, ReplaceFailedPairs(map, now));
@@ -186,8 +204,35 @@ Instant Reconciler::RetargetStoppedSlots(SlotMap& map, Instant now,
       for (size_t slot = first; slot <= last; ++slot) replicas[slot] = replaced_node;
     }
   }
-  if (MoveReplicas(map, replicas, {}, full_nodes) > 0) SLOTKV_PROBE("control.last_voter_repair");
+  if (replicas.empty()) return next_due_time;
+  const std::vector<protocol::SlotRange> old_ranges = map.ranges;
+  if (MoveReplicas(map, replicas, {}, full_nodes) == 0) return next_due_time;
+  SLOTKV_PROBE("control.last_voter_repair");
+  RecordOriginalTargets(old_ranges, map);
   return next_due_time;
+}
+
+void Reconciler::RestoreOriginalTargets(SlotMap& map, Instant now) const {
+  const auto is_leaving = [&](NodeId node) {
+    const protocol::NodeInfo* const info = map.FindNode(node);
+    return info == nullptr || info->is_draining;
+  };
+  const auto is_absent = [&](NodeId node) { return !map.IsUp(node); };
+  const auto has_expired = [&](NodeId node) {
+    return is_absent(node) && now - failures_.at(node).start_time >= repair_delay_;
+  };
+  for (auto& [first, last, assignment] : map.ranges) {
+    protocol::NodeList& original = assignment.original_target;
+    if (original.empty()) continue;
+    const auto absent_count = std::ranges::count_if(original, is_absent);
+    if (std::ranges::any_of(original, is_leaving) ||
+        (absent_count == 1 && std::ranges::any_of(original, has_expired))) {
+      original.clear();
+    } else if (absent_count == 0) {
+      SLOTKV_PROBE("control.original_target_restored");
+      assignment.target = std::exchange(original, {});
+    }
+  }
 }
 
 void Reconciler::RecordRepairedSlots(const SlotMap& map, const std::set<NodeId>& nodes) {

@@ -81,10 +81,13 @@ class Reconciler {
   void UpdateFailures(const protocol::SlotMap& map, Instant now);
   Instant RepairFailedNodes(protocol::SlotMap& map, Instant now,
                             const std::set<NodeId>& full_nodes);
-  // Replaces one failed target of each slot that its last voter could continue with any partner.
-  // Returns when the next such slot is due.
+  // Replaces one failed target of each slot that its last voter could continue with any partner,
+  // and records the original target. Returns when the next such slot is due.
   Instant RetargetStoppedSlots(protocol::SlotMap& map, Instant now,
                                const std::set<NodeId>& full_nodes) const;
+  // Restores each original target whose nodes are all up. Forgets one that lacks only a node whose
+  // repair delay has passed, or that has a draining node.
+  void RestoreOriginalTargets(protocol::SlotMap& map, Instant now) const;
   void RecordRepairedSlots(const protocol::SlotMap& map, const std::set<NodeId>& nodes);
   // Gives a node that is up again the replicas that have not been rebuilt yet. It catches up on
   // them faster than another node can copy them.

@@ -243,7 +243,8 @@ std::optional<SlotAssignment> ReconcileSlot(const SlotMap& map, const SlotAssign
   if (assignment.pending && IsActivationRequested(*assignment.pending, reports)) {
     return SlotAssignment{.active = *assignment.pending,
                           .target = assignment.target,
-                          .recovery_epoch = assignment.recovery_epoch};
+                          .recovery_epoch = assignment.recovery_epoch,
+                          .original_target = assignment.original_target};
   }
   if (IsLeftToDownVoters(map, assignment)) return std::nullopt;
   VoterSelection selection(map, assignment, reports);

@@ -35,6 +35,16 @@ struct CatalogBatch {
 // until it is kDone.
 enum class MigrationStage : uint8_t { kDone, kDeletingKeys, kCopying, kMaxValue = kCopying };
 
+// What an operator's forced recovery requires of the catalog.
+enum class CatalogRecovery : uint8_t {
+  kNone,
+  kIfLost,  // If no node has the current catalog, the newest one takes its place.
+  // The same. The quorum was overridden too, so lost maps may have had later heads, and the next
+  // batch skips the table IDs and versions of those.
+  kAfterLostMaps,
+  kMaxValue = kAfterLostMaps,
+};
+
 // A change takes two maps. The first *proposes* a batch. Once that map has taken effect, the second
 // *confirms* the batch, and only then do the nodes execute it. A merge of forked maps keeps every
 // proposal whose confirmation has taken effect, and a forced restore confirms it again.
@@ -56,6 +66,8 @@ struct CatalogHead {
   bool is_confirmed = true;
   TableId base_last_table_id = 0;  // Of the catalog `batch.base`, for a forced recovery.
   MigrationStage migration_stage = MigrationStage::kDone;
+  // It is not in GetFields(), because maps have it only from format version 4 on.
+  CatalogRecovery recovery = CatalogRecovery::kNone;
 };
 
 }  // namespace slotkv::protocol

@@ -20,6 +20,7 @@ class CatalogReplicaTest : public testing::Test, public CatalogReplica::Listener
     replica_.reset();
     process_ = machine_.StartProcess();
     replica_.emplace(process_->GetControlLoop(), process_->GetFileSystem(), *this);
+    replica_->SetClusterId(cluster_id_);
     replica_->SetHead(head_);
     EXPECT_TRUE(world_.RunUntil([&] { return replica_->IsLoaded(); }, 1s));
   }
@@ -48,6 +49,7 @@ class CatalogReplicaTest : public testing::Test, public CatalogReplica::Listener
   simulation::Machine& machine_ = world_.AddMachine("node");
   std::unique_ptr<simulation::Process> process_;
   std::optional<CatalogReplica> replica_;
+  std::string cluster_id_ = "own";
   CatalogHead head_;
   protocol::Catalog expected_;
 };
@@ -105,6 +107,28 @@ TEST_F(CatalogReplicaTest, StoresDropsOnAFullFileSystem) {
     AdvanceHead(protocol::DropTable{table_id});
     ASSERT_TRUE(StoreHead());
   }
+}
+
+TEST_F(CatalogReplicaTest, StoresTheFirstTableOnAFullFileSystem) {
+  machine_.GetDisk().GetConditions().capacity_bytes = machine_.GetDisk().GetAllocatedBytes();
+  AddTableToHead();
+  EXPECT_TRUE(StoreHead());
+}
+
+TEST_F(CatalogReplicaTest, FileWithoutAClusterIdGetsOneOnceItIsCurrent) {
+  cluster_id_ = "";
+  LosePowerAndRestart();
+  AddTableToHead();
+  ASSERT_TRUE(StoreHead());
+  RemoveBatchFromHead();
+  cluster_id_ = "own";
+  LosePowerAndRestart();
+  EXPECT_TRUE(replica_->IsCurrent());
+  world_.RunFor(1s);
+  cluster_id_ = "other";
+  LosePowerAndRestart();
+  EXPECT_EQ(replica_->GetStamp(), protocol::CatalogStamp());
+  EXPECT_EQ(replica_->GetCatalog(), protocol::Catalog());
 }
 
 TEST_F(CatalogReplicaTest, ReportsNoVersionAsStoredWhileWritesFail) {

@@ -438,6 +438,50 @@ TEST_F(ReconcilerTest, LastVoterGetsAPartnerBeforeTheRepairDelay) {
   }
 }
 
+class SubstituteTest : public ReconcilerTest {
+ protected:
+  // Node 3 becomes a voter in place of node 1.
+  void SetUp() override {
+    map_.nodes[1].state = map_.nodes[2].state = NodeState::kDown;
+    GetFirstAssignment().active = CreateConfiguration(20, {0, 2});
+    Reconcile();
+    now_ += 10s;
+    Reconcile();
+    Report(kActivate, 0, map_.version, 0);
+    Reconcile();
+    ASSERT_TRUE(GetFirstAssignment().active.HasNode(3));
+    ASSERT_FALSE(protocol::ContainsNode(GetFirstAssignment().target, 1));
+  }
+};
+
+TEST_F(SubstituteTest, AnotherControllerRestoresTheTargetOnceItsNodesAreUp) {
+  reconciler_ = Reconciler(60s);
+  map_.nodes[1].state = NodeState::kUp;
+  Reconcile();
+  EXPECT_TRUE(protocol::ContainsNode(GetFirstAssignment().target, 3));
+  EXPECT_TRUE(GetFirstAssignment().NamesNode(1));
+  map_.nodes[2].state = NodeState::kUp;
+  Reconcile();
+  EXPECT_EQ(GetFirstAssignment().target, NodeList({0, 1, 2}));
+  EXPECT_TRUE(GetFirstAssignment().original_target.empty());
+}
+
+TEST_F(SubstituteTest, StaysOnceTheOnlyAbsentNodeIsRepaired) {
+  now_ += 1h;
+  Reconcile();
+  EXPECT_EQ(GetFirstAssignment().original_target, NodeList({0, 1, 2}));
+  map_.nodes[2].state = NodeState::kUp;
+  Reconcile();
+  EXPECT_FALSE(GetFirstAssignment().NamesNode(1));
+}
+
+TEST_F(SubstituteTest, StaysInPlaceOfADrainingNode) {
+  map_.nodes[1].state = map_.nodes[2].state = NodeState::kUp;
+  map_.nodes[1].is_draining = true;
+  Reconcile();
+  EXPECT_FALSE(GetFirstAssignment().NamesNode(1));
+}
+
 TEST_F(ReconcilerTest, FollowerThatCannotSealAloneKeepsItsTarget) {
   map_.nodes[0].state = map_.nodes[1].state = NodeState::kDown;
   Reconcile();

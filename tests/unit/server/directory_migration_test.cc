@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include "control/catalog/catalog_file.h"
 #include "control/metadata/map_file.h"
 #include "protocol/slot_map_codec.h"
 #include "storage/format/layout_file.h"
@@ -104,6 +105,34 @@ class DirectoryMigrationTest : public testing::TestWithParam<TestCase> {
   storage::StoreOptions store_options_{
       .partition_count = kPartitionCount, .memory_bytes = 64 * kMiB, .disk_bytes = kGiB};
 };
+
+TEST_P(DirectoryMigrationTest, UsesTheLaterOfTwoMapFiles) {
+  protocol::SlotMap earlier_map = map_;
+  --earlier_map.version;
+  const std::string snapshot = protocol::EncodeSlotMap(earlier_map);
+  if (GetParam().format_version == 1) {
+    WriteBytes("slot_maps", 0,
+               std::string(AsBytes(static_cast<uint32_t>(snapshot.size()))) + snapshot);
+  } else {
+    disk_.GetSmallFiles()["slot_map"] = snapshot;
+  }
+  ASSERT_EQ(MigrateDirectory(GetFileSystem(), options_), absl::OkStatus());
+  EXPECT_EQ(LoadMapVersion(), map_.version);
+}
+
+TEST_P(DirectoryMigrationTest, ReservesSpaceForTheCatalog) {
+  ASSERT_EQ(MigrateDirectory(GetFileSystem(), options_), absl::OkStatus());
+  disk_.GetConditions().capacity_bytes = disk_.GetAllocatedBytes();
+  control::CatalogFile file(process_->GetLoop(kControlLoop), GetFileSystem());
+  absl::Status status = absl::UnknownError("the save has not finished");
+  file.Load([&](const auto& /*contents*/) {
+    file.Save(
+        "cluster", {.version = 1}, {}, [] { return std::string(100 * kKiB, 'x'); },
+        [&](const absl::Status& result) { status = result; });
+  });
+  world_.RunFor(std::chrono::seconds(1));
+  EXPECT_EQ(status, absl::OkStatus());
+}
 
 TEST_P(DirectoryMigrationTest, ResumesAfterAPowerLossAtEachWrite) {
   const simulation::DiskSnapshot released_files = disk_.TakeSnapshot();
