@@ -100,6 +100,7 @@ protocol::NodeList SelectShard(const PrimarySearch& search, const protocol::Slot
 protocol::NodeList SelectShardWithStableRoles(uint64_t source_id, const protocol::SlotMap& map,
                                               NodeId primary) {
   std::vector<NodeId> nodes;
+  nodes.reserve(map.nodes.size());
   for (const auto& [node, info] : map.nodes) nodes.push_back(node);
   std::ranges::sort(nodes, {}, [&](NodeId node) { return ComputeRank(source_id, node); });
   // One of the highest two is the primary while at most one node is down.
