@@ -7,6 +7,8 @@ namespace slotkv::protocol {
 
 inline constexpr size_t kMaxKeyBytes = kKiB;
 inline constexpr size_t kMaxValueBytes = kMiB;
+// The operand of an update has 32 bits for each element of a 16-bit row. It is not logged.
+inline constexpr size_t kMaxOperandBytes = 2 * kMaxValueBytes;
 inline constexpr size_t kMaxBatchKeys = 65536;
 inline constexpr size_t kMaxRequestBytes = 4 * kMiB;   // One RESP command or one batch frame.
 inline constexpr size_t kMaxEntryBytes = 2 * kMiB;     // The mutations of one atomic write.

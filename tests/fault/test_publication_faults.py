@@ -1,10 +1,16 @@
 """The freeze of a publication ends, whatever fails during it."""
 
+import concurrent.futures
+import contextlib
+
 import numpy
 import pytest
 
 from harness.bulk import connect_native_client, import_client_package
+from harness.catalog import RowStatus, encode_row_key, put_rows as put_rows_once
 from harness.programs import wait_until
+
+ETCD = 3
 
 
 def put_rows(table, ids, **options):
@@ -41,3 +47,44 @@ def test_publication_is_aborted_while_most_voters_are_down(cluster):
         with pytest.raises(TimeoutError, match="nothing was published"):
             client.publish([version])
         put_rows(table, writable_ids)
+
+
+def test_live_version_accepts_writes_if_etcd_stops_during_a_publication(cluster):
+    slotkv = import_client_package()
+    cluster.create(cores=1)
+    cluster.wait_until_settled()
+    [etcd] = cluster.get_processes(ETCD)
+
+    def publish_version(client, version):
+        with contextlib.suppress(TimeoutError):  # It is aborted if its barrier was incomplete.
+            client.publish([version])
+
+    def pause_etcd_during_publication(client, executor):
+        """Returns the frozen table and the publication, or None if that has outrun the pause."""
+        table = client.open_table("items")
+        keys = [encode_row_key(table.version, 0)]
+        wait_until(lambda: put_rows_once(cluster, keys) == {RowStatus.OK})
+        version = client.create_version("items", "int8", 1)
+        publication = executor.submit(publish_version, client, version)
+        while not publication.done() and put_rows_once(cluster, keys) == {RowStatus.OK}:
+            pass
+        etcd.suspend()
+        with contextlib.suppress(slotkv.TableReplacedError):
+            put_rows(table, range(100))
+            if not publication.done():
+                return table, publication
+        etcd.resume()
+        publication.result()
+        return None
+
+    with (connect_native_client(cluster) as client,
+          concurrent.futures.ThreadPoolExecutor() as executor):
+        client.create_table("items", "int8", 1)
+        try:
+            table, publication = wait_until(lambda: pause_etcd_during_publication(client, executor))
+            assert client.open_table("items").version == table.version
+        finally:
+            etcd.resume()
+        publication.result()
+        put_rows(client.open_table("items"), range(100))
+        assert table.get_rows(range(100))[1].all()

@@ -69,13 +69,13 @@ size_t ComputeEncodedSize(const WriteItem& item) {
 }
 
 // Each resets the result of `item` and returns whether it is within the size limits.
-bool ValidateItem(GetItem& item) {
+bool ValidateItem(GetItem& item, const Batch& /*batch*/) {
   item.value_size = 0;
   item.status = item.key.size() > protocol::kMaxKeyBytes ? Status::kKeyTooLarge : Status::kOk;
   return item.status == Status::kOk;
 }
 
-bool ValidateItem(WriteItem& item) {
+bool ValidateItem(WriteItem& item, const Batch& batch) {
   item.status = Status::kOk;
   if (item.condition > Condition::kIfEqual || CountExpiryFields(item) > (item.value ? 1 : 0) ||
       MakeOptions(item).expiry_ms > protocol::kMaxExpiryMs ||
@@ -83,7 +83,7 @@ bool ValidateItem(WriteItem& item) {
     item.status = Status::kInvalidItem;
   }
   if (std::max(item.value.value_or("").size(), item.expected_value.size()) >
-      protocol::kMaxValueBytes) {
+      (batch.row_update.IsSet() ? protocol::kMaxOperandBytes : protocol::kMaxValueBytes)) {
     item.status = Status::kValueTooLarge;
   }
   if (item.key.size() > protocol::kMaxKeyBytes) item.status = Status::kKeyTooLarge;
@@ -151,7 +151,7 @@ void Call::AddItems(std::span<UserItem> user_items, std::vector<ItemIndex>& hash
   const size_t mask = hash_table.size() - 1;
   for (ItemIndex index = 0; index < user_items.size(); ++index) {
     UserItem& user_item = user_items[index];
-    if (!ValidateItem(user_item)) continue;
+    if (!ValidateItem(user_item, batch_)) continue;
     size_t bucket = ComputeChecksum(user_item.key) & mask;
     while (hash_table[bucket] != kNoItem && user_items[hash_table[bucket]].key != user_item.key) {
       bucket = (bucket + 1) & mask;

@@ -2,6 +2,7 @@
 
 #include "control/catalog/catalog_host.h"
 #include "control/catalog/catalog_replica.h"
+#include "control/catalog/freeze_release.h"
 
 namespace slotkv::control {
 
@@ -36,6 +37,7 @@ struct CatalogContext {
   CatalogHost& host;
   CatalogReplica& replica;
   std::shared_ptr<const protocol::SlotMap> map;  // The published one. Null before the first.
+  FreezeRelease freeze_release;
 };
 
 }  // namespace slotkv::control

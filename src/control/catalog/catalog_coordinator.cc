@@ -25,6 +25,8 @@ constexpr Duration kProgressRequestInterval = 200ms;
 constexpr Duration kCommandLifetime = 3 * CatalogRequests::kResendInterval;
 // Longer than a failover, and shorter than the default timeout of the writes that wait.
 constexpr Duration kMaxFreezeDuration = 5s;
+// If an abort takes longer, the nodes end the freeze without it.
+constexpr Duration kMaxAbortDuration = 1s;
 constexpr size_t kMaxQueuedBytes = 512 * kKiB;
 
 }  // namespace
@@ -112,10 +114,26 @@ void CatalogCoordinator::TakeStep() {
 // Nodes report each change by themselves. This replaces lost reports, and informs a new controller.
 void CatalogCoordinator::RequestProgress() {
   next_progress_request_time_ = context_.loop.GetTime() + kProgressRequestInterval;
+  const ProgressRequest request = MakeProgressRequest();
   for (const auto& [node, info] : context_.map->nodes) {
-    if (info.state != protocol::NodeState::kDown)
-      context_.host.SendMessage(node, ProgressRequest{});
+    if (info.state != protocol::NodeState::kDown) context_.host.SendMessage(node, request);
   }
+}
+
+ProgressRequest CatalogCoordinator::MakeProgressRequest() const {
+  if (!context_.IsCatalogUsable()) return {};
+  const protocol::Catalog& catalog = context_.replica.GetCatalog();
+  ProgressRequest request{.stamp = context_.replica.GetStamp()};
+  if (catalog.GetSwitchVersion() > catalog.GetBarrierVersion() &&
+      progress_.FindCompletion(*context_.map, {.barrier_version = catalog.GetBarrierTarget()})) {
+    request.barrier_version = catalog.GetBarrierTarget();
+  }
+  if (FindDueAbort() && context_.loop.GetTime() >= freeze_deadline_ + kMaxAbortDuration) {
+    request.stage = progress_.HaveAllNodesPromised(*context_.map, request.stamp)
+                        ? ReleaseStage::kReleased
+                        : ReleaseStage::kAwaitingPromises;
+  }
+  return request;
 }
 
 std::optional<CatalogHead> CatalogCoordinator::PlanHead() const {

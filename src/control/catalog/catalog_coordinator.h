@@ -39,6 +39,7 @@ class CatalogCoordinator {
   std::optional<std::string> FindDueAbort() const;
   std::vector<std::string> CollectCommands() const;
   void RequestProgress();
+  ProgressRequest MakeProgressRequest() const;
 
   const CatalogContext& context_;
   ClusterProgress progress_;

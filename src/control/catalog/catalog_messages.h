@@ -14,20 +14,30 @@ struct CommandRequest {
   protocol::IdentifiedCommand attempt;
 };
 
+// See FreezeRelease.
+enum class ReleaseStage : uint8_t { kNone, kAwaitingPromises, kReleased, kMaxValue = kReleased };
+
 // From the controller. The answer is a NodeProgress.
 struct ProgressRequest {
-  static auto GetFields(auto& /*self*/) { return std::tie(); }
+  static auto GetFields(auto& self) {
+    return std::tie(self.stamp, self.barrier_version, self.stage);
+  }
+
+  protocol::CatalogStamp stamp;                  // The other fields apply to this catalog.
+  protocol::CatalogVersion barrier_version = 0;  // Of a barrier that has completed, or zero.
+  ReleaseStage stage = ReleaseStage::kNone;      // Of its pending publications.
 };
 
 // To the controller, also whenever it changes. Each field states a fact that stays true.
 struct NodeProgress {
   static auto GetFields(auto& self) {
-    return std::tie(self.installed_version, self.stored_version, self.tasks);
+    return std::tie(self.installed_version, self.stored_version, self.tasks, self.promised_stamp);
   }
 
   protocol::CatalogVersion installed_version = 0;  // No core uses an older catalog.
   protocol::CatalogVersion stored_version = 0;
   std::vector<protocol::TaskProgress> tasks;
+  protocol::CatalogStamp promised_stamp;  // See FreezeRelease.
 };
 
 // The answer is a SnapshotPage.

@@ -69,6 +69,10 @@ std::optional<CatalogReply> CatalogRequests::AdvanceRequest(uint64_t request_id,
   } else {
     reply = AdvanceCommand(request_id, request);
   }
+  const auto is_hidden = [this](const protocol::TableRecord& table) {
+    return context_.freeze_release.MustHideTable(table, context_.replica.GetCatalog());
+  };
+  if (reply && std::ranges::any_of(reply->tables, is_hidden)) reply.reset();
   if (reply || context_.loop.GetTime() < request.deadline) return reply;
   return CatalogReply{CatalogStatus::kUnavailable, std::string(DescribeDelay(request))};
 }

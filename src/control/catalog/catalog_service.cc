@@ -19,6 +19,7 @@ void CatalogService::OnFileChanged() {
 }
 
 void CatalogService::Update() {
+  if (context_.IsCatalogUsable()) context_.freeze_release.Update(replica_.GetCatalog());
   InstallTables();
   snapshot_fetcher_.Update();
   requests_.Update();
@@ -28,9 +29,12 @@ void CatalogService::Update() {
 void CatalogService::InstallTables() {
   const bool is_usable = context_.IsCatalogUsable() || SLOTKV_PLANTED_BUG("use_outdated_catalog");
   const protocol::CatalogStamp stamp = is_usable ? replica_.GetStamp() : protocol::CatalogStamp{};
-  if (std::exchange(view_stamp_, stamp) == stamp) return;
+  const bool is_released = context_.freeze_release.IsReleased(stamp);
+  if (stamp == view_stamp_ && is_released == is_view_released_) return;
+  view_stamp_ = stamp;
+  is_view_released_ = is_released;
   auto tables = is_usable ? std::make_shared<const protocol::TableView>(
-                                replica_.GetCatalog(), context_.GetHead().map_version)
+                                replica_.GetCatalog(), context_.GetHead().map_version, is_released)
                           : std::make_shared<const protocol::TableView>();
   auto previous_progress = std::exchange(core_progress_, {});
   for (const protocol::SlotTask& task : tables->GetTasks()) {
@@ -52,6 +56,7 @@ void CatalogService::RecordTaskProgress(LoopIndex core, const protocol::TaskProg
 void CatalogService::SendProgress(NodeId node) const {
   if (node == kNoNode) return;
   NodeProgress message{installed_version_, replica_.GetStoredVersion()};
+  message.promised_stamp = context_.freeze_release.GetPromisedStamp();
   for (const auto& [task_id, cores] : core_progress_) {
     protocol::TaskProgress& total = message.tasks.emplace_back();
     total.task_id = task_id;
@@ -70,7 +75,11 @@ void CatalogService::Handle(Member /*sender*/, const CommandRequest& request) {
   coordinator_.HandleRequest(request);
 }
 
-void CatalogService::Handle(Member sender, const ProgressRequest& /*request*/) const {
+void CatalogService::Handle(Member sender, const ProgressRequest& request) {
+  if (context_.IsCatalogUsable()) {
+    context_.freeze_release.HandleRequest(request, replica_.GetCatalog(), replica_.GetStamp());
+    InstallTables();
+  }
   SendProgress(sender.node);
 }
 

@@ -41,7 +41,7 @@ class CatalogService final : private CatalogReplica::Listener {
   void SendProgress(NodeId node) const;
 
   void Handle(Member sender, const CommandRequest& request);
-  void Handle(Member sender, const ProgressRequest& request) const;
+  void Handle(Member sender, const ProgressRequest& request);
   void Handle(Member sender, NodeProgress progress);
   void Handle(Member sender, const SnapshotRequest& request);
   void Handle(Member sender, const SnapshotPage& page);
@@ -56,6 +56,7 @@ class CatalogService final : private CatalogReplica::Listener {
   CatalogCoordinator coordinator_{context_};
 
   protocol::CatalogStamp view_stamp_;  // Of the latest TableView. Zero for one without a catalog.
+  bool is_view_released_ = false;      // See FreezeRelease.
   protocol::CatalogVersion installed_version_ = 0;
   // For the tasks of the latest TableView.
   std::map<protocol::SlotTaskId, std::map<LoopIndex, protocol::TaskProgress>> core_progress_;

@@ -48,6 +48,12 @@ bool ClusterProgress::IsInstalledOnLiveNodes(const SlotMap& map, CatalogVersion 
   });
 }
 
+bool ClusterProgress::HaveAllNodesPromised(const SlotMap& map, protocol::CatalogStamp stamp) const {
+  return std::ranges::all_of(map.nodes, [&](const auto& entry) {
+    return GetProgress(map.GetCurrentMember(entry.first)).promised_stamp == stamp;
+  });
+}
+
 std::optional<protocol::CatalogCommand> ClusterProgress::FindCompletion(
     const SlotMap& map, protocol::SlotTaskId task_id) const {
   protocol::TaskProgress total;

@@ -17,6 +17,8 @@ class ClusterProgress {
   // Returns whether the loss of any one node leaves a file with `version`.
   bool IsStoredRedundantly(const protocol::SlotMap& map, protocol::CatalogVersion version) const;
   bool IsInstalledOnLiveNodes(const protocol::SlotMap& map, protocol::CatalogVersion version) const;
+  // Includes the nodes that are down, since they may still answer queries later.
+  bool HaveAllNodesPromised(const protocol::SlotMap& map, protocol::CatalogStamp stamp) const;
   // Returns the command that completes the task, if it is finished in every slot.
   std::optional<protocol::CatalogCommand> FindCompletion(const protocol::SlotMap& map,
                                                          protocol::SlotTaskId task_id) const;

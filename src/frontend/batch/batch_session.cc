@@ -356,7 +356,7 @@ size_t BatchSession::ProcessSingleWrite(std::string_view items) {
   if (mutation.key.size() > protocol::kMaxKeyBytes) {
     refusal.status = KeyStatus::kKeyTooLarge;
   } else if (std::max(mutation.value.size(), item.expected_value.size()) >
-             protocol::kMaxValueBytes) {
+             (item.update.IsSet() ? protocol::kMaxOperandBytes : protocol::kMaxValueBytes)) {
     refusal.status = KeyStatus::kValueTooLarge;
   } else if (const std::optional<SlotRefusal> fence = order.CheckFence(slot)) {
     refusal = fence->status == KeyStatus::kMoved ? GetMovedResult(slot, fence->leader)

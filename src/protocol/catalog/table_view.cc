@@ -8,7 +8,7 @@
 
 namespace slotkv::protocol {
 
-TableView::TableView(const Catalog& catalog, MapVersion map_version)
+TableView::TableView(const Catalog& catalog, MapVersion map_version, bool is_freeze_released)
     : has_catalog_(true),
       last_table_id_(catalog.GetLastTableId()),
       version_(catalog.GetVersion()),
@@ -40,7 +40,8 @@ TableView::TableView(const Catalog& catalog, MapVersion map_version)
   // the incoming one of a rollback must not finally refuse it.
   for (const PendingPublication& publication : catalog.GetPendingPublications()) {
     for (const auto& [table_id, replaced_id] : publication.changes) {
-      if (replaced_id != table_id && !SLOTKV_PLANTED_BUG("publish_skips_freeze")) {
+      if (replaced_id != table_id && !is_freeze_released &&
+          !SLOTKV_PLANTED_BUG("publish_skips_freeze")) {
         write_refusals_[LoadPrefix(EncodeRowKeyPrefix(replaced_id).data())] =
             KeyStatus::kUnavailable;
       }

@@ -34,8 +34,9 @@ class TableView {
  public:
   // The view of a node that lacks the catalog of its map. It knows no table and no token.
   TableView() = default;
-  // `map_version` is that of the CatalogHead of `catalog`.
-  TableView(const Catalog& catalog, MapVersion map_version);
+  // `map_version` is that of the CatalogHead of `catalog`. If `is_freeze_released`, the outgoing
+  // versions of pending publications accept writes.
+  TableView(const Catalog& catalog, MapVersion map_version, bool is_freeze_released = false);
 
   // `key` is a row key or starts with its prefix.
   bool IsRowServed(std::string_view key) const {
