@@ -109,8 +109,14 @@ struct RequestId {
 
 // The outcome of an entry's request. The entry of a request that has failed is a no-op, or deletes
 // an expired key. It keeps any other attempt of the request from succeeding.
-enum class EntryType : uint8_t { kWrite = 0, kConditionFailed = 1, kDiskFull = 2, kIndexFull = 3 };
-inline constexpr size_t kEntryTypeCount = 4;
+enum class EntryType : uint8_t {
+  kWrite = 0,
+  kConditionFailed = 1,
+  kDiskFull = 2,
+  kIndexFull = 3,
+  kTableReplaced = 4,
+};
+inline constexpr size_t kEntryTypeCount = 5;
 
 inline constexpr size_t kMaxAbsorbedCount = 63;
 

@@ -142,8 +142,8 @@ struct StreamEntryHeader {
   uint16_t commit_distance : 14 = 0;
   uint16_t is_delayable : 1 = 0;
   uint16_t has_stamp : 1 = 0;
-  uint32_t payload_bytes : 24 = 0;
-  uint32_t entry_type : 2 = 0;
+  uint32_t payload_bytes : 23 = 0;
+  uint32_t entry_type : 3 = 0;
   uint32_t absorbed_count : 6 = 0;
   LogPosition position;  // Its epoch is the sender's current one.
   protocol::RequestId request;

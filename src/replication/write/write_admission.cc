@@ -311,13 +311,17 @@ KeyStatus WriteAdmission::CheckSpace(const WriteOperation& operation) {
 
 KeyStatus WriteAdmission::CheckCatalog(const WriteOperation& operation) const {
   if (operation.catalog_checks == 0) return KeyStatus::kOk;
+  const protocol::WriterToken token = operation.catalog_checks >> protocol::kWriterTokenShift;
   if ((operation.catalog_checks & protocol::kRowFlag) != 0 &&
       !SLOTKV_PLANTED_BUG("write_skips_table_check")) {
     ByteReader reader(operation.mutations);
     const KeyStatus status = tables_->CheckWrite(protocol::ReadMutation(reader).key);
+    if (status == KeyStatus::kTableReplaced && token != 0) {
+      const KeyStatus token_status = tables_->CheckToken(token);
+      return token_status != KeyStatus::kOk ? token_status : status;
+    }
     if (status != KeyStatus::kOk) return status;
   }
-  const protocol::WriterToken token = operation.catalog_checks >> protocol::kWriterTokenShift;
   return token == 0 || SLOTKV_PLANTED_BUG("write_skips_token_check") ? KeyStatus::kOk
                                                                      : tables_->CheckToken(token);
 }
@@ -437,10 +441,14 @@ WriteDecision WriteAdmission::DecideWrite(Replica* replica, WriteOperation& oper
 
   if (value_loader_.IsBlocked(operation)) return {Action::kLoadValue};
   WriteDecision decision = deduplicator_.Deduplicate(*replica, operation);
-  // A duplicate gets its true outcome. A refusal by the catalog logs no request ID, because the
-  // next run of a job repeats the request IDs with its own token.
+  // A duplicate gets its true outcome. The refusal of a token logs no request ID, because the
+  // next run of a job repeats the request IDs with its own token. A switch ends a table's jobs.
   if (decision.action != Action::kAppend) return decision;
   if (const KeyStatus status = CheckCatalog(operation); status != KeyStatus::kOk) {
+    // As in RefuseForSpace(). Otherwise an earlier attempt could take effect after a rollback.
+    if (status == KeyStatus::kTableReplaced && operation.is_retry) {
+      return RefuseAfterCommit(*replica, status);
+    }
     return RefuseForCatalog(*replica, route, status);
   }
   if (operation.resp_origin == nullptr && resend_guard_.IsKeyProbed(operation)) {

@@ -25,7 +25,7 @@ struct WriteDecision {
 // The status of a request, by the type of its entry.
 inline constexpr std::array<protocol::KeyStatus, protocol::kEntryTypeCount> kEntryStatuses = {
     protocol::KeyStatus::kOk, protocol::KeyStatus::kConditionFailed, protocol::KeyStatus::kDiskFull,
-    protocol::KeyStatus::kIndexFull};
+    protocol::KeyStatus::kIndexFull, protocol::KeyStatus::kTableReplaced};
 
 // That its result is in range is the condition of a row update.
 inline protocol::KeyStatus GetEntryStatus(protocol::EntryType type, bool is_update) {

@@ -146,11 +146,13 @@ TEST_F(BatchTest, EachWriteHasItsOwnStatus) {
 }
 
 TEST_F(BatchTest, RefusalOfARetryIsFinal) {
-  GetNode().write_status = KeyStatus::kDiskFull;
-  TestClient& client = Connect();
-  client.Send(EncodeWrites(1, {{MutationType::kPut, "k", "v"}}, protocol::kRetryFlag));
-  EXPECT_EQ(LoadFixed<protocol::ResultHeader>(client.ReadFrame().body.data()).flags,
-            protocol::kFinalRefusalFlag);
+  for (const KeyStatus status : {KeyStatus::kDiskFull, KeyStatus::kTableReplaced}) {
+    GetNode().write_status = status;
+    TestClient& client = Connect();
+    client.Send(EncodeWrites(1, {{MutationType::kPut, "k", "v"}}, protocol::kRetryFlag));
+    EXPECT_EQ(LoadFixed<protocol::ResultHeader>(client.ReadFrame().body.data()).flags,
+              protocol::kFinalRefusalFlag);
+  }
 }
 
 TEST_F(BatchTest, CachedAndFlashResultsTakeOneFrameEach) {

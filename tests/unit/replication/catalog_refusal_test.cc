@@ -35,13 +35,15 @@ class CatalogRefusalTest : public testing::TestWithParam<ReadMode>, protected Sc
     ScriptedWrite& write = writes_.emplace_back();
     protocol::AppendMutation(write.mutations,
                              {.key = protocol::EncodeRowKeyPrefix(table_id), .value = "x"});
-    write.operation = {kTestSlot, /*is_retry=*/true, {7, 1000}, write.mutations, &write};
+    write.operation = {kTestSlot, is_retry_, {7, 1000}, write.mutations, &write};
     write.operation.catalog_checks = protocol::kRowFlag;
     GetReplicator(node).SubmitWrite(write.operation, GetTime());
     GetReplicator(node).FlushWrites(GetTime());
     RunFor(kStepDuration);
     return write;
   }
+
+  bool is_retry_ = true;
 
  private:
   std::list<ScriptedWrite> writes_;
@@ -50,6 +52,7 @@ class CatalogRefusalTest : public testing::TestWithParam<ReadMode>, protected Sc
 TEST_P(CatalogRefusalTest, DeposedLeaderDoesNotRefuseARepublishedVersion) {
   Isolate(0);
   SetRole({1, 2}, VersionRole::kPublished);
+  is_retry_ = false;
   const ScriptedWrite& put = PutRow(0);
   EXPECT_EQ(put.status, std::nullopt);
   ASSERT_TRUE(Reconfigure({1, 2}));
@@ -59,11 +62,21 @@ TEST_P(CatalogRefusalTest, DeposedLeaderDoesNotRefuseARepublishedVersion) {
 }
 
 TEST_P(CatalogRefusalTest, RefusalDoesNotDecideARetryAfterARollback) {
+  is_retry_ = false;
   EXPECT_EQ(PutRow(0).status, KeyStatus::kTableReplaced);
+  is_retry_ = true;
   EXPECT_THAT(GetPartition(0).GetDisk().contents, testing::IsEmpty());
   SetRole({0, 1, 2}, VersionRole::kPublished);
   EXPECT_EQ(PutRow(0).status, KeyStatus::kOk);
   EXPECT_THAT(GetPartition(0).GetDisk().contents, testing::SizeIs(1));
+}
+
+TEST_P(CatalogRefusalTest, RefusedRetryStopsADelayedFirstAttemptAfterARollback) {
+  EXPECT_EQ(PutRow(0).status, KeyStatus::kTableReplaced);
+  SetRole({0, 1, 2}, VersionRole::kPublished);
+  is_retry_ = false;
+  EXPECT_EQ(PutRow(0).status, KeyStatus::kTableReplaced);
+  EXPECT_THAT(GetPartition(0).GetDisk().contents, testing::IsEmpty());
 }
 
 TEST_P(CatalogRefusalTest, IrreversibleRefusalNeedsNoCommit) {
