@@ -83,6 +83,7 @@ Status ReadEndCursors(Client& client, std::span<ChangeCursor> cursors,
 struct StreamCursor {
   std::string cluster_id;
   std::vector<ChangeCursor> slots;  // Indexed by slot.
+  uint64_t table_id = 0;  // The version whose stream has returned it. Zero: any stream accepts it.
 
   // The encoding has a checksum, and later releases decode it.
   std::string Encode() const;
@@ -116,6 +117,7 @@ class ChangeStream {
  public:
   // Without `until`, it includes at least the writes that are visible now. Throws
   // std::invalid_argument if a cursor is not of the client's cluster, or `until` precedes `since`.
+  // If `since` is from the stream of another table or version, ReadPages() returns kCursorExpired.
   ChangeStream(Client& client, ChangeOptions options, StreamCursor since,
                const std::optional<StreamCursor>& until = std::nullopt);
 
@@ -135,6 +137,7 @@ class ChangeStream {
   std::vector<ChangeItem> items_;
   Status failure_ = Status::kOk;  // It came with changes, so the next call returns it.
   bool is_done_ = false;
+  bool has_foreign_cursor_ = false;
 };
 
 }  // namespace slotkv

@@ -275,7 +275,8 @@ class Table(_TableBase):
         """Yields the changes after the cursor `since`, through `until` or else the present.
 
         A cursor is from Client.take_cut() or Changes.cursor. A batch may be empty. It raises
-        CursorExpiredError if the nodes no longer have some of the changes.
+        CursorExpiredError if the nodes no longer have some of the changes, or if `since` is the
+        Changes.cursor of another version or table.
         """
         return self._read_changes(since, until, timeout)
 

@@ -181,3 +181,24 @@ def test_malformed_seed_is_refused_at_once(programs, tmp_path):
     error = programs.get_error("slotkv", "dump", tmp_path / "all.dump", "--timeout=3600",
                                "--seed=127.0.0.1:1,127.0.0.1:2")
     assert "invalid address" in error
+
+
+def test_dump_omits_only_checkpoints_and_reports_them(cluster, tmp_path):
+    cluster.create(cores=1)
+    keys = [b"slotkv:checkpoint:step-2000", b"slotkv:tables:5", b"slotkv:tables:imports:5"]
+    checkpoint_key = b"slotkv:checkpoint:job:1:0000000000000001"
+    with connect_native_client(cluster) as client:
+        client.put_many(dict.fromkeys([*keys, checkpoint_key], b"value"))
+        assert checkpoint_key.decode() in cluster.run_cli("dump", tmp_path / "all.dump").stderr
+        client.delete_many([*keys, checkpoint_key])
+        cluster.run_cli("restore", tmp_path / "all.dump")
+        assert dict(client.scan()) == dict.fromkeys(keys, b"value")
+
+
+def test_restore_opens_more_files_than_its_soft_limit(shared_cluster, tmp_path):
+    paths = [tmp_path / str(index) for index in range(16)]
+    shared_cluster.run_cli("dump", paths[0])
+    for previous_path, path in zip(paths, paths[1:]):
+        shared_cluster.run_cli("dump", path, "--since", previous_path)
+    shared_cluster.programs.run_command("prlimit", f"--nofile={len(paths)}:", "slotkv", "restore",
+                                        "--check", *paths)

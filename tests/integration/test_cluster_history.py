@@ -191,3 +191,18 @@ def test_full_node_with_more_than_its_share_is_not_healthy(cluster):
     wait_until(lambda: cluster.get_cluster_status()["overfilled_node"])
     result = cluster.run_cli("cluster", "wait-healthy", "--timeout=1", expected_status=1)
     assert "run `slotkv cluster rebalance`" in result.stderr
+
+
+def test_force_recover_refuses_while_a_dead_node_is_not_marked_down(cluster):
+    cluster.create(nodes=4, cores=1, server_option="spin-interval=0")
+    cluster.wait_until_settled()
+    incarnation = cluster.get_cluster_status()["nodes"][0]["incarnation"]
+    # A single running node marks no other one down.
+    for process in cluster.get_processes(0, 1, 2, 3):
+        process.suspend()
+    cluster.kill_processes(0, 1, 2, 3)
+    start_nodes(cluster, 0)
+    wait_until(lambda: cluster.get_cluster_status()["nodes"][0]["incarnation"] > incarnation)
+    for flags in [], ["--accept-data-loss", "--stopped-nodes=0"]:
+        result = cluster.run_cli("cluster", "force-recover", *flags, expected_status=1)
+        assert "nodes 1, 2, 3 do not answer" in result.stderr

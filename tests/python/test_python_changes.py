@@ -19,6 +19,12 @@ def merge_changes(batches):
     return rows, batch.cursor
 
 
+def assert_equal_positions(table, cursor, other_cursor):
+    """read_changes() raises ValueError if `until` precedes `since` in any slot."""
+    for since, until in (cursor, other_cursor), (other_cursor, cursor):
+        assert merge_changes(table.read_changes(since, until))[0] == {}
+
+
 def test_reads_the_changes_of_one_table_between_cuts(client, table, table_name):
     other_table = client.create_table(f"{table_name}_other", "float32", 4)
     table.put_rows([1, 2, 3], np.ones((3, 4), np.float32))
@@ -32,7 +38,8 @@ def test_reads_the_changes_of_one_table_between_cuts(client, table, table_name):
     table.delete_rows([2])
 
     changes = merge_changes(table.read_changes(first_cut, second_cut))
-    assert changes == ({2: [2] * 4, 3: None, 4: [7] * 4}, second_cut)
+    assert changes[0] == {2: [2] * 4, 3: None, 4: [7] * 4}
+    assert_equal_positions(table, changes[1], second_cut)
     rows, cursor = merge_changes(table.read_changes(second_cut))
     assert rows == {2: None}
     assert merge_changes(table.read_changes(cursor))[0] == {}
@@ -70,13 +77,29 @@ def test_continues_from_the_cursor_of_a_batch(client, table_name):
     table.put_rows(range(24), np.arange(24, dtype=np.uint8).repeat(2**20).reshape(24, -1))
     end = client.take_cut()
     ids = []
-    while cursor != end:
+    while len(ids) < 24:
         batch = next(table.read_changes(cursor, end))
         assert len(batch.ids) < 24 and np.all(batch.rows == batch.ids[:, None])
         ids += batch.ids.tolist()
         cursor = batch.cursor
     assert sorted(ids) == list(range(24))
+    assert_equal_positions(table, cursor, end)
     client.drop_table(table_name)
+
+
+def test_cursor_of_another_version_has_expired(client, table):
+    rows = np.ones((1, 4), "float32")
+    cut = client.take_cut()
+    version = client.create_version(table.name, "float32", 4)
+    _, old_cursor = merge_changes(table.read_changes(cut, until=client.take_cut()))
+    _, staged_cursor = merge_changes(version.read_changes(cut))
+    client.publish([version])
+    published = client.open_table(table.name)
+    published.put_rows([1], rows)
+    with pytest.raises(slotkv.CursorExpiredError):
+        next(published.read_changes(old_cursor))
+    for cursor in cut, staged_cursor:
+        assert list(merge_changes(published.read_changes(cursor))[0]) == [1]
 
 
 def test_async_client_reads_changes_of_wide_ids(shared_cluster, table_name):

@@ -373,7 +373,10 @@ void RunForceRecover(const ChangeFlags& flags) {
     lost_nodes.merge(range.at("lost_voters").get<std::set<NodeId>>());
   }
   const json status = session.Execute({{"command", "status"}});
-  if (flags.is_confirmed) RefuseRunningVoters(session, status, lost_nodes);
+  if (flags.is_confirmed) {
+    RefuseRunningVoters(session, status, lost_nodes);
+    RefuseUnmarkedFailures(status, session.GetAccess());
+  }
   request.update({{"holders", FindHolders(session, status, plan.at("ranges"))},
                   {"holders_version", status.at("version")},
                   {"confirm", flags.is_confirmed},
@@ -392,6 +395,7 @@ void RunForceRecover(const ChangeFlags& flags) {
   if (flags.is_confirmed) text += fmt::format("\nRecovering {} slots.", slot_count);
   PrintResult(flags, reply, text);
   if (!flags.is_confirmed) {
+    RefuseUnmarkedFailures(session.GetInitialStatus(), session.GetAccess());
     ThrowError(
         "nothing was changed; once the lost voters have stopped, pass --accept-data-loss"
         "{}{} to recover {} slots",

@@ -172,8 +172,9 @@ uint64_t PartCapture::ReadStreams() {
   SLOTKV_CHECK(read_slots.count() == stream_reads_.size(), "stream_reads_ repeats a slot");
   FetchChanges();
   // A late slot gets the whole timeout once the others have finished.
-  const bool has_progressed =
-      std::ranges::count(stream_reads_, Status::kOk, &ChangeItem::status) > 0;
+  const bool has_progressed = std::ranges::any_of(stream_reads_, [](const ChangeItem& item) {
+    return item.status == Status::kOk || item.status == Status::kCursorExpired;
+  });
   uint64_t record_count = 0;
   bool has_reset = false;
   for (const ChangeItem& item : stream_reads_) {

@@ -56,7 +56,8 @@ PartOutput::PartOutput(const std::filesystem::path& stem, std::span<const SlotId
     : checkpoint_path_(AppendSuffix(CheckTemporaryFiles(stem), kCheckpointSuffix)),
       is_increment_(previous != nullptr),
       part_file_(AppendSuffix(stem, kPartialSuffix)),
-      spool_file_(AppendSuffix(stem, kSpoolSuffix)) {
+      spool_file_(AppendSuffix(stem, kSpoolSuffix)),
+      reporter_(options.reporter) {
   if (exists(checkpoint_path_)) {
     const std::optional<std::string> problem =
         options.should_resume ? LoadCheckpoint(slots, source_id)
@@ -139,7 +140,7 @@ uint64_t PartOutput::AppendPage(SlotCapture& capture, const ScanItem& page) {
   }
   uint64_t record_count = 0;
   for (const ScanEntry& entry : page.entries) {
-    if (!AdmitKey(entry.key)) continue;
+    if (!AdmitKey(entry.key, /*is_put=*/true)) continue;
     part_chunks_.AppendRecord({0, entry.key, entry.value, entry.expiry_time}, capture.base);
     ++record_count;
   }
@@ -153,7 +154,7 @@ uint64_t PartOutput::AppendPage(SlotCapture& capture, const ScanItem& page) {
 uint64_t PartOutput::AppendChanges(SlotCapture& capture, const ChangeItem& item) {
   const uint64_t previous_count = capture.spool.change_count;
   for (const Change& change : item.changes) {
-    if (!AdmitKey(change.key)) continue;
+    if (!AdmitKey(change.key, change.value.has_value())) continue;
     spool_chunks_.AppendRecord(change, capture.spool);
     ++capture.spool.change_count;
   }
@@ -224,10 +225,16 @@ std::optional<std::string> PartOutput::LoadCheckpoint(std::span<const SlotId> sl
   return std::nullopt;
 }
 
-bool PartOutput::AdmitKey(std::string_view key) {
+bool PartOutput::AdmitKey(std::string_view key, bool is_put) {
   const protocol::TableId table_id = protocol::DecodeRowKeyPrefix(key);
   if (!state_.table_ids.empty()) return std::ranges::binary_search(state_.table_ids, table_id);
-  if (table_id == 0) return !IsReservedKey(key);
+  if (IsReservedKey(key)) {
+    if (is_put && !std::exchange(has_reported_reserved_key_, true)) {
+      reporter_.on_notice(
+          fmt::format("Omitting the checkpoints of imports and restores, such as {:?}.", key));
+    }
+    return false;
+  }
   if (table_id > state_.last_row_table_id && table_id <= protocol::kMaxTableId &&
       client::DecodeTableId(key)) {
     state_.last_row_table_id = table_id;

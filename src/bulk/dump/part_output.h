@@ -87,7 +87,8 @@ class PartOutput {
 
   // Returns why the checkpoint cannot be used, or else applies it.
   std::optional<std::string> LoadCheckpoint(std::span<const SlotId> slots, uint64_t source_id);
-  bool AdmitKey(std::string_view key);  // Returns whether the dump includes it.
+  // Returns whether the dump includes `key`. Reports the first reserved key that is put.
+  bool AdmitKey(std::string_view key, bool is_put);
 
   const std::filesystem::path checkpoint_path_;  // Its initializer checks all temporary files.
   const bool is_increment_;
@@ -96,6 +97,8 @@ class PartOutput {
   ChunkWriter part_chunks_{part_file_, BlockType::kChunk};
   ChunkWriter spool_chunks_{spool_file_, BlockType::kSpooledChunk};
   State state_;
+  const Reporter& reporter_;
+  bool has_reported_reserved_key_ = false;
 };
 
 }  // namespace slotkv::bulk

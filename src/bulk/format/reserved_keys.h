@@ -1,15 +1,19 @@
 #pragma once
 
+#include <algorithm>
+#include <array>
+
 #include "bulk/write_checkpoint.h"
-#include "protocol/catalog/legacy_catalog.h"
 
 namespace slotkv::bulk {
 
-// Returns whether `key` is of a checkpoint, or of the catalog of data formats 1 to 3.
+// Returns whether `key` has the form of the checkpoint of an import or restore, of any release.
 inline bool IsReservedKey(std::string_view key) {
-  return key.starts_with(kCheckpointKeyPrefix) ||
-         key.starts_with(protocol::kLegacyImportListKeyPrefix) ||
-         protocol::ParseLegacyShardKey(key);
+  constexpr std::array<std::string_view, 4> kKinds = {"job:", "import:", "latest:", "run:"};
+  if (!key.starts_with(kCheckpointKeyPrefix)) return false;
+  key.remove_prefix(kCheckpointKeyPrefix.size());
+  return key == "restore" ||
+         std::ranges::any_of(kKinds, [&](std::string_view kind) { return key.starts_with(kind); });
 }
 
 }  // namespace slotkv::bulk

@@ -7,6 +7,7 @@
 #include "bulk/format/block_file.h"
 #include "bulk/format/reserved_keys.h"
 #include "client/table/table_format.h"
+#include "protocol/catalog/legacy_catalog.h"
 #include "protocol/limits.h"
 #include "protocol/slot_hash.h"
 
@@ -63,7 +64,10 @@ class LegacySource final : public RecordSource {
     size_t kept_count = 0;
     for (const ScanEntry& entry : block.entries) {
       const bool is_current = next_index_++ >= first_indexes_[protocol::ComputeSlot(entry.key)];
-      if (is_current && !IsReservedKey(entry.key)) block.entries[kept_count++] = entry;
+      const bool is_internal = IsReservedKey(entry.key) ||
+                               entry.key.starts_with(protocol::kLegacyImportListKeyPrefix) ||
+                               protocol::ParseLegacyShardKey(entry.key);
+      if (is_current && !is_internal) block.entries[kept_count++] = entry;
     }
     block.entries.resize(kept_count);
     return true;

@@ -1,6 +1,7 @@
 #include "bulk/restore/record_source.h"
 
 #include <fmt/format.h>
+#include <sys/resource.h>
 
 #include <algorithm>
 #include <list>
@@ -54,6 +55,18 @@ std::string DescribeOmission(const StoredDump& dump, const StoredDump& last) {
   return fmt::format("{} has {}, but its increment {} has only the tables {}",
                      dump.GetPath().string(), omitted, last.GetPath().string(),
                      fmt::join(references, ", "));
+}
+
+// One slot can need every file of a chain at once, and a group of slots can span several parts. If
+// the hard limit is too low, the first open() that fails reports it.
+void RaiseDescriptorLimit(size_t dump_count) {
+  constexpr size_t kOtherDescriptorCount = 512;
+  constexpr size_t kDescriptorCountPerDump = 4;
+  const rlim_t required_count = kOtherDescriptorCount + kDescriptorCountPerDump * dump_count;
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) != 0 || limit.rlim_cur >= required_count) return;
+  limit.rlim_cur = std::min(required_count, limit.rlim_max);
+  setrlimit(RLIMIT_NOFILE, &limit);
 }
 
 // Merges each slot of a dump with its increments. The slots of one *group* take turns, so that the
@@ -182,6 +195,7 @@ std::unique_ptr<RecordSource> OpenRecordSource(std::span<const std::filesystem::
   if (paths.size() == 1 && BlockReader(paths.front()).GetVersion() == kLegacyDumpVersion) {
     return OpenLegacySource(paths.front(), part, reporter);
   }
+  RaiseDescriptorLimit(paths.size());
   return std::make_unique<MergingSource>(paths, part, reporter);
 }
 

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "client/core/batch_access.h"
+#include "protocol/catalog/row_key.h"
 #include "slotkv/changes.h"
 #include "slotkv/table.h"
 
@@ -34,6 +35,11 @@ ChangeStream::ChangeStream(Client& client, ChangeOptions options, StreamCursor s
     : client_(client), options_(std::move(options)), cursor_(std::move(since)) {
   CheckCursor(client, cursor_, "since");
   if (until) CheckCursor(client, *until, "until");
+  const uint64_t table_id =
+      options_.is_table_stream ? protocol::DecodeRowKeyPrefix(options_.key_prefix) : 0;
+  has_foreign_cursor_ = cursor_.table_id != 0 && cursor_.table_id != table_id;
+  if (has_foreign_cursor_) return;
+  cursor_.table_id = table_id;
   items_.reserve(cursor_.slots.size());
   for (const ChangeCursor& cursor : cursor_.slots) {
     items_.push_back({cursor, until ? until->slots[cursor.slot].sequence : UINT64_MAX});
@@ -44,6 +50,7 @@ ChangeStream::ChangeStream(Client& client, ChangeOptions options, StreamCursor s
 }
 
 Status ChangeStream::ReadPages(Client::Timeout timeout) {
+  if (has_foreign_cursor_) return Status::kCursorExpired;
   std::erase_if(items_, [](const ChangeItem& item) { return item.is_at_end; });
   for (ChangeItem& item : items_) item.changes.clear();
   if (failure_ != Status::kOk) return std::exchange(failure_, Status::kOk);

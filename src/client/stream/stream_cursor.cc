@@ -7,11 +7,13 @@ namespace slotkv {
 namespace {
 
 constexpr std::string_view kMagic = "slotkvC1";
+constexpr std::string_view kTableMagic = "slotkvC2";  // A table ID follows it.
 
 }  // namespace
 
 std::string StreamCursor::Encode() const {
-  std::string bytes(kMagic);
+  std::string bytes(table_id == 0 ? kMagic : kTableMagic);
+  if (table_id != 0) AppendVarint(bytes, table_id);
   AppendString(bytes, cluster_id);
   AppendVarint(bytes, slots.size());
   for (const ChangeCursor& cursor : slots) {
@@ -24,8 +26,10 @@ std::string StreamCursor::Encode() const {
 
 std::optional<StreamCursor> StreamCursor::Decode(std::string_view bytes) {
   ByteReader reader(bytes);
-  if (reader.ReadBytes(kMagic.size()) != kMagic) return std::nullopt;
-  StreamCursor cursor{std::string(reader.ReadString())};
+  const std::string_view magic = reader.ReadBytes(kMagic.size());
+  if (magic != kMagic && magic != kTableMagic) return std::nullopt;
+  StreamCursor cursor{.table_id = magic == kTableMagic ? reader.ReadVarint() : 0};
+  cursor.cluster_id = reader.ReadString();
   const size_t slot_count = reader.ReadVarint(kSlotCount);
   for (SlotId slot = 0; slot < slot_count; ++slot) {
     cursor.slots.push_back({slot, reader.ReadVarint(), reader.ReadVarint()});
