@@ -24,7 +24,7 @@ std::span<const std::string> GetPeerSecrets(const PeerSecurity& security);
 
 struct PeerHello {
   static constexpr uint32_t kMagic = 0x50564B53;  // "SKVP".
-  static constexpr uint16_t kVersion = 2;
+  static constexpr uint16_t kVersion = 3;
   static constexpr uint32_t kSupportsTls = 1;
   static constexpr uint32_t kRequiresTls = 2;
   static constexpr uint32_t kCarriesRequests = 4;  // Of a dialer; see RequestChannel.

@@ -292,7 +292,7 @@ TEST(PeerHelloTest, RefusalOfAnOldPeerNamesBothProtocolVersions) {
   ASSERT_EQ(CheckHello(MakeIdentity(1), hello), absl::OkStatus());
   hello.version = 1;
   EXPECT_EQ(CheckHello(MakeIdentity(1), hello),
-            absl::FailedPreconditionError("the peer protocol version is 1, expected 2"));
+            absl::FailedPreconditionError("the peer protocol version is 1, expected 3"));
 }
 
 // Plays node 0 over a plain stream.
