@@ -86,10 +86,15 @@ bool Deduplicator::IsNewRequest(const Replica& replica, const WriteOperation& op
          (!operation.is_retry &&
           operation.request.timestamp_ms >
               GetRetryBoundMs(replica, operation.request.timestamp_ms) &&
-          IsTimestampAccepted(replica, operation));
+          IsTimestampAccepted(replica, operation) && !MayTimestampJump(replica, operation));
 }
 
 WriteDecision Deduplicator::Deduplicate(const Replica& replica, WriteOperation& operation) {
+  if (MayTimestampJump(replica, operation) && !IsTimestampTooHigh(operation) &&
+      !timestamp_limiter_.AdmitTimestamp(replica.slot, operation.request.timestamp_ms,
+                                         replica.GetRequests().max_timestamp_ms, host_.GetTime())) {
+    return {Action::kFinish, protocol::KeyStatus::kUnavailable};
+  }
   if (operation.request.timestamp_ms > request_table_.GetMaxTimestampMs() &&
       !IsTimestampTooHigh(operation)) {
     newest_timestamp_ms_ = operation.request.timestamp_ms;
@@ -124,6 +129,16 @@ uint64_t Deduplicator::GetRetryBoundMs(const Replica& replica, uint64_t timestam
   return replica.IsCompact() && timestamp_ms > compact_retry_bound_ms_
              ? compact_retry_bound_ms_
              : replica.GetLeadership()->GetMaxRetryTimestampMs();
+}
+
+bool Deduplicator::MayTimestampJump(const Replica& replica, const WriteOperation& operation) const {
+  const uint64_t timestamp_ms = operation.request.timestamp_ms;
+  if (timestamp_ms <= unix_time_ms_ + kMaxTimestampLeadMs ||
+      timestamp_ms <= replica.GetRequests().max_timestamp_ms + TimestampLimiter::kMaxStepMs) {
+    return false;
+  }
+  unix_time_ms_ = host_.GetUnixTimeMs();
+  return timestamp_ms > unix_time_ms_ + kMaxTimestampLeadMs;
 }
 
 bool Deduplicator::IsTimestampTooHigh(const WriteOperation& operation) const {

@@ -3,6 +3,7 @@
 #include "replication/replica.h"
 #include "replication/replicator_host.h"
 #include "replication/write/request_table.h"
+#include "replication/write/timestamp_limiter.h"
 #include "replication/write/write_decision.h"
 
 namespace slotkv::replication {
@@ -41,6 +42,8 @@ class Deduplicator {
                                                   protocol::RequestId request);
   // Returns Leadership::GetMaxRetryTimestampMs(), or an upper bound below `timestamp_ms`.
   uint64_t GetRetryBoundMs(const Replica& replica, uint64_t timestamp_ms) const;
+  // Returns whether `timestamp_limiter_` must admit the timestamp.
+  bool MayTimestampJump(const Replica& replica, const WriteOperation& operation) const;
   bool IsTimestampTooHigh(const WriteOperation& operation) const;
   bool IsTimestampAccepted(const Replica& replica, const WriteOperation& operation) const;
   WriteDecision RejectRequestId(const Replica& replica, WriteOperation& operation) const;
@@ -53,6 +56,8 @@ class Deduplicator {
   // Of the last accepted write whose timestamp exceeded all committed ones.
   uint64_t newest_timestamp_ms_ = 0;
   Instant newest_deadline_;
+  TimestampLimiter timestamp_limiter_;
+  mutable uint64_t unix_time_ms_ = 0;  // Saves a read of the wall clock for most writes.
 };
 
 }  // namespace slotkv::replication

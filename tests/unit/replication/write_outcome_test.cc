@@ -163,6 +163,25 @@ TEST_F(WriteOutcomeTest, ClientsConvergeOnTimestampsThatAreHoursAhead) {
   EXPECT_EQ(write.operation.accepted_timestamp_ms, kTimestampMs + 1);
 }
 
+TEST_F(WriteOutcomeTest, AdvancingTimestampsDoNotLockOutAnotherClient) {
+  uint64_t nonce = 100;
+  uint64_t timestamp_ms = 7'200'000;
+  const auto advance_timestamps = [&] {
+    for (int count = 0; count < 10; ++count) {
+      Submit(0, "other", "v", {++nonce, timestamp_ms += 60'000}, /*is_retry=*/true);
+    }
+    RunFor(milliseconds(5));
+  };
+  advance_timestamps();
+  const ScriptedWrite& write = Submit(0, "k", "v2", kRequest);
+  ASSERT_EQ(write.status, KeyStatus::kRequestIdRejected);
+  advance_timestamps();
+  EXPECT_EQ(Write(0, "k", "v2", {++nonce, write.operation.accepted_timestamp_ms + 5}),
+            KeyStatus::kOk);
+  RunFor(seconds(1));
+  EXPECT_EQ(Write(0, "k", "v3", {++nonce, timestamp_ms}, /*is_retry=*/true), KeyStatus::kOk);
+}
+
 TEST_F(WriteOutcomeTest, RetryAfterFailoverDoesNotRestoreAnOlderValue) {
   ASSERT_EQ(Write(0, "k", "v2", kRequest), KeyStatus::kOk);
   ASSERT_EQ(Write(0, "k", "v3"), KeyStatus::kOk);
