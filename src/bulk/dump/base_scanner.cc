@@ -27,8 +27,11 @@ std::vector<ChangeCursor> ReadStreamEnds(Client& client, std::span<SlotCapture* 
 }
 
 void ThrowReadFailure(std::string_view action, Status status) {
-  ThrowError("cannot {}: {} To continue, repeat the command with --resume.", action,
-             DescribeStatus(status));
+  const std::string message =
+      fmt::format("cannot {}: {} To continue, repeat the command with --resume.", action,
+                  DescribeStatus(status));
+  if (status == Status::kPermissionDenied) throw ReadDeniedError(message);
+  ThrowError("{}", message);
 }
 
 void BaseScanner::AddSlot(SlotCapture& capture) {

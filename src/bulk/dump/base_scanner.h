@@ -54,6 +54,11 @@ class BaseScanner {
 // Returns the present end of the stream of each of `captures`, or throws.
 std::vector<ChangeCursor> ReadStreamEnds(Client& client, std::span<SlotCapture* const> captures);
 
+// For Status::kPermissionDenied, which a named credential also gets for a table that was dropped.
+class ReadDeniedError : public std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
 [[noreturn]] void ThrowReadFailure(std::string_view action, Status status);
 
 }  // namespace slotkv::bulk

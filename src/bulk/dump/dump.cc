@@ -222,7 +222,9 @@ class DumpRun {
       capture_.SelectTables(plan_.ReadCatalog().tables);
       catalog_check_time_ = GetTime() + kCatalogCheckInterval;
     }
-    if (!capture_.Advance()) BatchAccess::SleepUntil(client_, GetTime() + kPollInterval);
+    if (!RunCaptureStep([this] { return capture_.Advance(); })) {
+      BatchAccess::SleepUntil(client_, GetTime() + kPollInterval);
+    }
     status_.ready_id = capture_.GetReadyId();
     SendHeartbeat();
     board_.ExchangeStatuses();
@@ -236,7 +238,23 @@ class DumpRun {
     const bool has_earlier_bases =
         capture_.GetReadyId() == cut.ready_ids[options_.part.index] ||
         (SLOTKV_PLANTED_BUG("cut_precedes_base") && capture_.GetReadyId() != 0);
-    return has_earlier_bases && capture_.CoverCut(cut.positions, [this] { SendHeartbeat(); });
+    return has_earlier_bases && RunCaptureStep([&] {
+             return capture_.CoverCut(cut.positions, [this] { SendHeartbeat(); });
+           });
+  }
+
+  // Returns the result of `step`, or false if it has read a table that is no longer selected.
+  bool RunCaptureStep(absl::FunctionRef<bool()> step) {
+    try {
+      return step();
+    } catch (const ReadDeniedError&) {
+      if (!plan_.HasSelection()) throw;
+      const std::vector<protocol::TableRecord> tables = plan_.ReadCatalog().tables;
+      if (ListTableIds(tables) == output_.GetTableIds()) throw;
+      capture_.SelectTables(tables);
+      capture_.RestartReads();
+      return false;
+    }
   }
 
   std::vector<SlotSummary> ReduceChanges(const SharedCut& cut) {

@@ -51,6 +51,13 @@ void PartCapture::SelectTables(std::span<const protocol::TableRecord> tables) {
   if (output_.SelectTables(ListTableIds(tables))) QueueScans();
 }
 
+void PartCapture::RestartReads() {
+  stream_reads_.clear();
+  sweep_time_ = Instant::min();
+  needs_sweep_ = true;
+  QueueScans();
+}
+
 bool PartCapture::Advance() {
   // A ready part saves none, because a caller may be waiting for the cut.
   if (ready_id_ == 0 && GetTime() >= checkpoint_time_) {

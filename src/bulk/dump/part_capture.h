@@ -19,6 +19,9 @@ class PartCapture {
   // Advance().
   void SelectTables(std::span<const protocol::TableRecord> tables);
 
+  // Discards the requests in progress, after one of them has thrown.
+  void RestartReads();
+
   // Makes one request. Returns false if none is due.
   bool Advance();
   // Returns zero while a base is unfinished or the streams are far behind. Otherwise returns a
