@@ -75,7 +75,8 @@ def measure_backups(deployment: Deployment) -> Iterator[Measurement]:
 
         yield from measure_interference(deployment, directory / "beside")
         for part_count in (1, 2, 4):
-            yield measure_rate("restore", "restore", full, increment, part_count=part_count)
+            yield measure_rate("restore", "restore", full, increment, "--restart",
+                               part_count=part_count)
             if not np.array_equal(client.open_table("items").get_rows(range(row_count))[0], rows):
                 raise BenchmarkError("the restored rows differ")
 

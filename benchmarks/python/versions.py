@@ -45,7 +45,8 @@ def measure_imports(client: slotkv.Client, directory: Path) -> None:
         pyarrow.parquet.write_table(pyarrow.table({"rows": column}), directory / "rows.parquet")
         for name in ("npz", "safetensors", "parquet"):
             batches = getattr(slotkv, f"read_{name}")(directory / f"rows.{name}", "rows")
-            report_durations(f"{name} {row_count}", lambda: client.import_batches("file", batches))
+            report_durations(f"{name} {row_count}",
+                             lambda: client.import_batches("file", batches, restart=True))
 
 
 def measure_switch(client: slotkv.Client, directory: Path) -> None:

@@ -19,6 +19,8 @@ from slotkv.readers import FileBatches
 from slotkv.training import Initializer, Optimizer, encode_options
 
 _CHUNK_BYTES = 2**20
+_PUBLISHED_ROLE = 0
+_UNSPECIFIED: Any = object()  # Unlike None, it accepts the option of an existing table.
 _LOGGER = logging.getLogger("slotkv")
 # The native messages are also those of the command line.
 _TRANSLATIONS = {
@@ -55,9 +57,9 @@ class Import:
     resume: bool = False
     overwrite: bool = False
     max_rate: float | None = None
-    initializer: Initializer = None
-    optimizer: Optimizer = None
-    ttl: TimeToLive = None
+    initializer: Initializer = _UNSPECIFIED
+    optimizer: Optimizer = _UNSPECIFIED
+    ttl: TimeToLive = _UNSPECIFIED
     id_bytes: int | None = None  # By default, that of the first ID.
 
     def __post_init__(self) -> None:
@@ -67,6 +69,11 @@ class Import:
         if hasattr(self.batches, "shape"):
             raise TypeError("batches must be an iterable of batches; for one array, pass [rows]")
         self._first_id = np.uint64(int(_arrays.convert_ids(operator.index(self.first_id))) % 2**64)
+        table_options = (self.initializer, self.optimizer, self.ttl)
+        self._is_specified = [option is not _UNSPECIFIED for option in table_options]
+        self._table_options: list[Any] = [
+            None if option is _UNSPECIFIED else option for option in table_options
+        ]
         self._should_infer_id_bytes = self.id_bytes is None
         self._schema: _native.TableInfo | None = None
         self._chunks: Iterator[tuple[bytes, bytes]] = iter(())
@@ -76,13 +83,13 @@ class Import:
 
     def run(self, session: Session) -> _native.TableInfo:
         self._start_reading()
+        connection = session.get_connection()
         if self._schema is None:
-            raise ValueError("batches is empty, so the table has no dtype and no dimension")
+            return self._find_existing_table(connection)
         options = _native.ImportOptions(
             self.name, self.new_version, self.job, self.restart, self.resume, self.overwrite,
-            self._max_rate
+            self._max_rate, *self._is_specified
         )
-        connection = session.get_connection()
         try:
             info, job_names = _native.import_batches(
                 connection, self._schema, self, options, _LOGGER.warning
@@ -115,6 +122,15 @@ class Import:
         self._start_reading()
         return True
 
+    def _find_existing_table(self, connection: _native.Connection) -> _native.TableInfo:
+        """For an input without batches. Unlike an exhausted iterator, a file can be empty."""
+        name, _, version = self.name.partition("@")
+        if isinstance(self.batches, FileBatches) and not self.new_version:
+            for info in _native.list_versions(connection, name):
+                if (str(info.table_id) == version) if version else info.role == _PUBLISHED_ROLE:
+                    return info
+        raise ValueError("batches is empty, so the table has no dtype and no dimension")
+
     def _start_reading(self) -> None:
         self._chunks = self._iterate_chunks()
         self._first_chunk = next(self._chunks, None)
@@ -143,7 +159,8 @@ class Import:
         if self.id_bytes is None or (self._should_infer_id_bytes and first_row == 0):
             ids, self.id_bytes = _arrays.infer_id_bytes(ids)
         if self._schema is None or self._schema.options[3] != self.id_bytes:
-            options = encode_options(self.initializer, self.optimizer, self.ttl, self.id_bytes)
+            initializer, optimizer, ttl = self._table_options
+            options = encode_options(initializer, optimizer, ttl, self.id_bytes)
             self._schema = _native.TableInfo(
                 self.name, get_dtype_name(rows.dtype), rows.shape[1], 0, options
             )

@@ -157,6 +157,9 @@ class ImportOptions:
         __should_resume: bool,
         __should_overwrite: bool,
         __max_rate: float,
+        __has_initializer: bool,
+        __has_optimizer: bool,
+        __has_time_to_live: bool,
     ) -> None: ...
 
 class BackupControl:

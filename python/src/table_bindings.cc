@@ -121,7 +121,7 @@ void DefineVersions(py::module_& module) {
 
 void DefineImport(py::module_& module) {
   py::class_<bulk::ImportOptions>(module, "ImportOptions")
-      .def(py::init<std::string, bool, std::string, bool, bool, bool, double>());
+      .def(py::init<std::string, bool, std::string, bool, bool, bool, double, bool, bool, bool>());
   module.def("import_batches", &ImportBatches);
 }
 

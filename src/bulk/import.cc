@@ -1,12 +1,16 @@
 #include "bulk/import.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <fmt/core.h>
 
+#include <cstring>
 #include <memory>
 
 #include "base/bytes.h"
 #include "base/checksum.h"
+#include "base/throw_error.h"
+#include "bulk/import_target.h"
 #include "bulk/job.h"
 #include "bulk/resumable_writer.h"
 #include "client/table/table_format.h"
@@ -47,6 +51,7 @@ WriteCheckpoint TakeOverCheckpoint(Client& client, RowSource& source, const Impo
   WriteCheckpoint::State state = earlier.GetState().value_or(WriteCheckpoint::State{});
   if (plan.should_resume && state.GetReservedPosition() > 0 && source.PrepareResumption(state)) {
     options.on_notice(fmt::format("Resuming after {} rows.", state.written_position));
+    state.needs_comparison = plan.needs_comparison && !state.ranges.empty();
   } else {
     state = {};
   }
@@ -58,10 +63,20 @@ WriteCheckpoint TakeOverCheckpoint(Client& client, RowSource& source, const Impo
   return checkpoint;
 }
 
-// Writes the rows from the position of `writer` on, and returns the count of all rows. `checksum`
-// is of the rows that earlier runs may have sent.
-uint64_t WriteRows(RowSource& source, const TableInfo& info, ResumableWriter& writer,
-                   uint64_t checksum, const ImportOptions& options) {
+// The nodes skip a repeated row that the interrupted run has written, even if another import has
+// replaced it since. `rows` are the repeated ones, after their write.
+void CompareRepeatedRows(const Table& table, const Rows& rows, WriteCheckpoint& checkpoint) {
+  WriteCheckpoint::State state = *checkpoint.GetState();
+  if (!std::exchange(state.needs_comparison, false)) return;
+  if (!AreRowsStored(table, rows)) ThrowAmbiguousRepetition(kOtherImportCause);
+  checkpoint.Save(std::move(state));
+}
+
+// Writes the rows from the position of `writer` on, and returns the count of all rows.
+uint64_t WriteRows(RowSource& source, const Table& table, ResumableWriter& writer,
+                   WriteCheckpoint& checkpoint, const ImportOptions& options) {
+  const TableInfo& info = table.GetInfo();
+  uint64_t checksum = checkpoint.GetState()->input_checksum;
   struct Storage {
     Rows rows;
     std::vector<protocol::RowKeyBuffer> keys;
@@ -88,6 +103,7 @@ uint64_t WriteRows(RowSource& source, const TableInfo& info, ResumableWriter& wr
     }
     duplicate_order.AdmitBatch(rows, row, writer);
     writer.SubmitBatch(std::move(batch), row, storage);
+    if (is_repeated) CompareRepeatedRows(table, rows, checkpoint);
   }
 }
 
@@ -106,9 +122,42 @@ uint64_t ExtendChecksum(uint64_t checksum, const Rows& rows) {
   return checksum;
 }
 
+bool AreRowsStored(const Table& table, const Rows& rows) {
+  const size_t row_bytes = table.GetInfo().schema.GetRowBytes();
+  std::vector<char> stored_bytes(rows.bytes.size());
+  std::vector<Status> statuses(rows.GetRowCount());
+  table.GetRows(rows.ids, stored_bytes, statuses);
+  absl::flat_hash_set<std::pair<uint64_t, uint64_t>> later_ids;
+  for (size_t index = statuses.size(); index-- > 0;) {
+    const Status status = statuses[index];
+    if (status == Status::kNotFound || status == Status::kRowSizeMismatch) return false;
+    if (status != Status::kOk) {
+      ThrowError("a read failed: {} Repeat the command to resume.", DescribeStatus(status));
+    }
+    const std::span<const uint64_t> id = rows.GetIds(index);
+    const size_t offset = index * row_bytes;
+    if (later_ids.emplace(id.front(), id.back()).second &&
+        std::memcmp(&stored_bytes[offset], &rows.bytes[offset], row_bytes) != 0) {
+      return false;
+    }
+  }
+  return true;
+}
+
 ImportResult ExecuteImport(Client& client, Client& row_client, RowSource& source,
                            const ImportPlan& plan, const ImportOptions& options) {
+  if (plan.finished_result) {
+    options.on_notice("An earlier run has written this input completely; this one writes nothing.");
+    return *plan.finished_result;
+  }
   const Job job(client, plan.command);
+  // Another client may have created the table since the plan was made. The job has then ended no
+  // other, or else the catalog would have refused it.
+  if (const auto error = CompareGivenOptions(job.GetTable().definition,
+                                             plan.command.definition.value(), options)) {
+    job.Finish();
+    throw TableError(TableError::Code::kSchemaMismatch, *error);
+  }
   ImportResult result{client::MakeTableInfo(job.GetTable())};
   std::optional<WriteCheckpoint> checkpoint;
   job.RunWrites([&] {
@@ -118,12 +167,11 @@ ImportResult ExecuteImport(Client& client, Client& row_client, RowSource& source
         {.max_rate = options.max_rate,
          .has_row_keys = true,
          .may_write_twice = result.table.is_importing || options.should_overwrite});
-    result.row_count =
-        WriteRows(source, result.table, writer, checkpoint->GetState()->input_checksum, options);
+    result.row_count = WriteRows(source, {client, result.table}, writer, *checkpoint, options);
     writer.Finish(result.row_count);
     source.CheckContentsUnchanged();
   });
-  result.unfinished_jobs = job.Finish();
+  result.unfinished_jobs = job.FinishImport(source.GetContentsId());
   checkpoint.value().Remove();
   return result;
 }

@@ -29,6 +29,9 @@ struct Rows {
 // the input is divided into batches.
 uint64_t ExtendChecksum(uint64_t checksum, const Rows& rows);
 
+// Returns whether `table` has the last of `rows` for each of their IDs.
+bool AreRowsStored(const Table& table, const Rows& rows);
+
 class RowSource {
  public:
   virtual ~RowSource() = default;
@@ -40,6 +43,8 @@ class RowSource {
   virtual Rows ReadRows(uint64_t first_row, size_t max_count) = 0;
   // Throws if the rows that were read are not those of one input.
   virtual void CheckContentsUnchanged() {}
+  // Returns ImportReceipt::contents_id. Requires: all rows have been read.
+  virtual uint64_t GetContentsId() const = 0;
 };
 
 struct ImportOptions {
@@ -50,8 +55,18 @@ struct ImportOptions {
   bool should_resume = false;
   bool should_overwrite = false;
   double max_rate = std::numeric_limits<double>::infinity();  // In rows per second.
-  std::function<void(const std::string&)> on_notice;          // Required.
+  // Whether the caller has passed that option of the schema, even as none.
+  bool has_initializer = false;
+  bool has_optimizer = false;
+  bool has_time_to_live = false;
+  std::function<void(const std::string&)> on_notice;    // Required.
   std::function<void(uint64_t row_count)> on_progress;  // Optional. First called before any write.
+};
+
+struct ImportResult {
+  TableInfo table;
+  uint64_t row_count = 0;
+  std::vector<protocol::JobRecord> unfinished_jobs;  // They keep the table hidden.
 };
 
 struct ImportPlan {
@@ -59,13 +74,10 @@ struct ImportPlan {
   uint64_t contents_id = 0;  // The checksum of the IDs and rows, if that is known in advance.
   // The input whose checkpoint this run replaces. It may be that of `command`, and may have none.
   uint64_t earlier_input_id = 0;
-  bool should_resume = false;  // From that checkpoint, if the input begins with its sent rows.
-};
-
-struct ImportResult {
-  TableInfo table;
-  uint64_t row_count = 0;
-  std::vector<protocol::JobRecord> unfinished_jobs;  // They keep the table hidden.
+  bool should_resume = false;     // From that checkpoint, if the input begins with its sent rows.
+  bool needs_comparison = false;  // See WriteCheckpoint::State.
+  // Set if the caller has chosen to write nothing, since an earlier run has written these rows.
+  std::optional<ImportResult> finished_result;
 };
 
 // `row_client` is a second client of the cluster. It is closed if it is interrupted.

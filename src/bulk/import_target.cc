@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/checksum.h"
+#include "base/throw_error.h"
 #include "client/table/table_catalog.h"
 #include "protocol/catalog/job_rules.h"
 #include "protocol/catalog/table_definition.h"
@@ -32,23 +33,33 @@ ImportTarget::ImportTarget(Client& client, TableSchema schema, const ImportOptio
   catalog_ = client::ReadCatalog(client, {.name = schema.name, .includes_jobs = true});
   const protocol::TableRecord* const table = client::FindServedTable(catalog_, table_id_);
   if (table == nullptr) return;
-  const bool has_training_options = schema != TableSchema{.name = schema.name,
-                                                          .dtype = schema.dtype,
-                                                          .dimension = schema.dimension,
-                                                          .id_bytes = schema.id_bytes};
   if (options.creates_version) {
-    if (has_training_options || table->definition.dtype != definition_.dtype) return;
-    definition_.initializer = table->definition.initializer;
-    definition_.optimizer = table->definition.optimizer;
-    definition_.time_to_live_ms = table->definition.time_to_live_ms;
+    InheritOptions(table->definition);
     return;
   }
   auto error = protocol::CompareTableDefinitions(table->definition, definition_);
-  if (!error && has_training_options) {
-    error = protocol::CompareTrainingOptions(table->definition, definition_);
-  }
+  if (!error) error = CompareGivenOptions(table->definition, definition_, options);
   if (error) throw TableError(TableError::Code::kSchemaMismatch, *error);
   table_ = table;
+}
+
+void ImportTarget::InheritOptions(const protocol::TableDefinition& published) {
+  if (options_.has_initializer || options_.has_optimizer || options_.has_time_to_live ||
+      !protocol::CompareTrainingOptions(published, definition_)) {
+    return;
+  }
+  if (published.dtype != definition_.dtype) {
+    options_.on_notice(
+        "The new version has another dtype than the live one, so it gets none of its table "
+        "options.");
+    return;
+  }
+  definition_.initializer = published.initializer;
+  definition_.optimizer = published.optimizer;
+  definition_.time_to_live_ms = published.time_to_live_ms;
+  if (published.time_to_live_ms == 0) return;
+  options_.on_notice(fmt::format("The new version gets the live one's time to live of {} ms.",
+                                 published.time_to_live_ms));
 }
 
 void ImportTarget::SelectInterruptedVersion(uint64_t input_id) {
@@ -67,14 +78,52 @@ void ImportTarget::SelectInterruptedVersion(uint64_t input_id) {
 
 bool ImportTarget::MayFollowOtherImport(const WriteCheckpoint::State& state,
                                         uint64_t input_id) const {
-  const auto is_later_import = [&](const auto& job) {
-    return job.table_id == table_->id && job.input_id != input_id && job.token > state.token;
+  const auto is_other_import = [&](const auto& job) {
+    return job.table_id == table_->id && job.input_id != input_id;
+  };
+  const auto has_ended_later = [&](const protocol::EndedJob& job) {
+    return is_other_import(job) && job.end_version > state.token;
   };
   const std::vector<protocol::EndedJob>& ended_jobs = catalog_.ended_jobs;
-  return std::ranges::any_of(catalog_.jobs, is_later_import) ||
-         std::ranges::any_of(ended_jobs, is_later_import) ||
+  return state.needs_comparison || std::ranges::any_of(catalog_.jobs, is_other_import) ||
+         std::ranges::any_of(ended_jobs, has_ended_later) ||
          (ended_jobs.size() == protocol::Catalog::kMaxEndedJobCount &&
           ended_jobs.front().end_version > state.token);
+}
+
+const protocol::EndedJob* ImportTarget::FindLastJob(uint64_t input_id) const {
+  if (table_ == nullptr || options_.should_restart) return nullptr;
+  const auto is_running = [&](const protocol::JobRecord& job) {
+    return job.table_id == table_->id && job.input_id == input_id;
+  };
+  if (std::ranges::any_of(catalog_.jobs, is_running)) return nullptr;
+  const uint64_t name_hash = ComputeChecksum(definition_.name);
+  const protocol::EndedJob* last_job = nullptr;
+  for (const protocol::EndedJob& job : catalog_.ended_jobs) {
+    const bool precedes_publication =
+        table_id_ == 0 && job.table_name_hash == name_hash && job.token < table_->switch_version;
+    if (job.input_id == input_id && (job.table_id == table_->id || precedes_publication)) {
+      last_job = &job;
+    }
+  }
+  return last_job;
+}
+
+void ImportTarget::CheckReplacedImport(uint64_t input_id) const {
+  const protocol::EndedJob* const job = FindLastJob(input_id);
+  if (job == nullptr || job->is_finished || job->table_id == table_->id) return;
+  ThrowError(
+      "an interrupted run has written to version {}, and {} was published since. Pass --restart to "
+      "write everything to that version, also over newer writes",
+      job->table_id, client::FormatReference(*table_));
+}
+
+std::optional<uint64_t> ImportTarget::FindFinishedContentsId(uint64_t input_id) const {
+  const protocol::EndedJob* const job = FindLastJob(input_id);
+  if (job == nullptr || !catalog_.receipts.trailer) return std::nullopt;
+  const std::vector<protocol::ImportReceipt>& receipts = *catalog_.receipts.trailer;
+  const auto receipt = std::ranges::find(receipts, job->token, &protocol::ImportReceipt::token);
+  return receipt == receipts.end() ? std::nullopt : std::optional(receipt->contents_id);
 }
 
 protocol::BeginJob ImportTarget::MakeCommand(std::string job_name, uint64_t input_id) const {
@@ -88,8 +137,18 @@ protocol::BeginJob ImportTarget::MakeCommand(std::string job_name, uint64_t inpu
           .name = std::move(job_name),
           .input_id = input_id,
           .start_version = catalog_.version,
-          .table_id = table_id_,
+          // A publication must not redirect the job to a version that the plan has not examined.
+          .table_id = table_ != nullptr ? table_->id : table_id_,
           .creates_version = options_.creates_version && table_id_ == 0};
+}
+
+std::optional<std::string> CompareGivenOptions(const protocol::TableDefinition& actual,
+                                               protocol::TableDefinition expected,
+                                               const ImportOptions& options) {
+  if (!options.has_initializer) expected.initializer = actual.initializer;
+  if (!options.has_optimizer) expected.optimizer = actual.optimizer;
+  if (!options.has_time_to_live) expected.time_to_live_ms = actual.time_to_live_ms;
+  return protocol::CompareTrainingOptions(actual, expected);
 }
 
 std::string MakeJobName(const ImportOptions& options, const std::string& default_name) {

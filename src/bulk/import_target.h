@@ -7,7 +7,7 @@ namespace slotkv::bulk {
 // What the catalog has about the table of an import, read before the import examines its input.
 class ImportTarget {
  public:
-  // Ignores `schema.name`. If `schema` has no training options, a new version gets those of a
+  // Ignores `schema.name`. If `options` have no training option, a new version gets those of a
   // published version of its dtype. Throws if an existing table does not match `schema`.
   ImportTarget(Client& client, TableSchema schema, const ImportOptions& options);
   ImportTarget(const ImportTarget&) = delete;
@@ -20,18 +20,33 @@ class ImportTarget {
   // For ImportOptions::creates_version: continues the newest version that an interrupted import of
   // `input_id` has created, if there is one.
   void SelectInterruptedVersion(uint64_t input_id);
-  // Returns whether an import of another input may have begun since `state` was saved.
+  // Returns whether an import of another input may have written since the run of `state` began.
   bool MayFollowOtherImport(const WriteCheckpoint::State& state, uint64_t input_id) const;
+  // Throws if a publication has replaced the version of an unfinished import of `input_id`.
+  void CheckReplacedImport(uint64_t input_id) const;
+  // Returns ImportReceipt::contents_id of the last run of `input_id`, if that has finished and the
+  // caller has not chosen to restart.
+  std::optional<uint64_t> FindFinishedContentsId(uint64_t input_id) const;
   // Also reports the unfinished versions that the import does not continue.
   protocol::BeginJob MakeCommand(std::string job_name, uint64_t input_id) const;
 
  private:
+  void InheritOptions(const protocol::TableDefinition& published);
+  // Returns the last job of `input_id` in the table or in a version that it has succeeded. Returns
+  // null if that is still running, or if the caller has chosen to restart.
+  const protocol::EndedJob* FindLastJob(uint64_t input_id) const;
+
   const ImportOptions& options_;
   protocol::TableDefinition definition_;
   protocol::CatalogReply catalog_;
   protocol::TableId table_id_ = 0;  // Zero for the published version, or for a new one.
   const protocol::TableRecord* table_ = nullptr;
 };
+
+// Returns an error if `actual` differs from `expected` in a training option that `options` have.
+std::optional<std::string> CompareGivenOptions(const protocol::TableDefinition& actual,
+                                               protocol::TableDefinition expected,
+                                               const ImportOptions& options);
 
 // Returns the name of the job in the catalog.
 std::string MakeJobName(const ImportOptions& options, const std::string& default_name);

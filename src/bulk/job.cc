@@ -3,12 +3,14 @@
 #include <algorithm>
 
 #include "base/throw_error.h"
+#include "bulk/write_interrupt.h"
 #include "client/table/table_catalog.h"
 #include "protocol/catalog/job_rules.h"
 
 namespace slotkv::bulk {
 
 Job::Job(Client& client, protocol::BeginJob command) : client_(client) {
+  ThrowIfInterrupted(client);
   command.run_id = client.CreateWriteId().nonce;
   reply_ = client::ChangeCatalog(client, command);
 }
@@ -26,13 +28,28 @@ void Job::RunWrites(const std::function<void()>& write_input) const {
     const auto job = std::ranges::find(catalog->ended_jobs, GetToken(), &protocol::EndedJob::token);
     if (job != catalog->ended_jobs.end() && job->is_finished) return;
     // The writes of a paused run can time out before a node refuses them. The error would then
-    // advise a repetition, which writes everything again if the successor has finished.
+    // wrongly advise a repetition.
+    if (!reply_.tables.empty()) CheckIsNotReplaced();
     ThrowError("{}", protocol::kSupersededMessage);
   }
 }
 
 std::vector<protocol::JobRecord> Job::Finish(protocol::CatalogVersion checked_version) const {
+  ThrowIfInterrupted(client_);
   return client::ChangeCatalog(client_, protocol::FinishJob{GetToken(), checked_version}).jobs;
+}
+
+std::vector<protocol::JobRecord> Job::FinishImport(uint64_t contents_id) const {
+  ThrowIfInterrupted(client_);
+  return client::ChangeCatalog(client_, protocol::FinishImport{{GetToken(), contents_id}}).jobs;
+}
+
+void Job::CheckIsNotReplaced() const {
+  const protocol::CatalogReply catalog =
+      client::ReadTablesOfName(client_, GetTable().definition.name);
+  const protocol::TableRecord* const table = client::FindServedTable(catalog, GetTable().id);
+  if (table == nullptr || table->role != protocol::VersionRole::kReplaced) return;
+  ThrowError("a publication has replaced {}; this run stops", client::FormatReference(*table));
 }
 
 std::optional<protocol::CatalogReply> Job::TryReadJobs() const {

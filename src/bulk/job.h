@@ -22,8 +22,10 @@ class Job {
   void RunWrites(const std::function<void()>& write_input) const;
   // Returns the jobs that keep the tables hidden. See protocol::FinishJob.
   std::vector<protocol::JobRecord> Finish(protocol::CatalogVersion checked_version = 0) const;
+  std::vector<protocol::JobRecord> FinishImport(uint64_t contents_id) const;
 
  private:
+  void CheckIsNotReplaced() const;
   std::optional<protocol::CatalogReply> TryReadJobs() const;
 
   Client& client_;

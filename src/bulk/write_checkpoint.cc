@@ -40,6 +40,7 @@ std::optional<WriteCheckpoint::State> WriteCheckpoint::State::Decode(std::string
     const nlohmann::json fields = ParseJson(value);
     State state;
     fields.get_to(state);
+    state.needs_comparison = fields.value("needs_comparison", false);
     const bool is_valid =
         fields.at("version") == kFormatVersion &&
         std::ranges::is_sorted(state.ranges, {}, &WriteCheckpoint::Range::end_position);
@@ -69,6 +70,13 @@ void ThrowAmbiguousRepetition(std::string_view cause) {
       cause);
 }
 
+void ThrowFinishedRepetition(std::string_view change) {
+  ThrowError(
+      "an earlier run has written this input completely, and {}. Pass --restart to write it again, "
+      "also over newer writes, or --resume to write nothing",
+      change);
+}
+
 WriteId WriteCheckpoint::Range::GetId(uint64_t position) const {
   return {.nonce = std::max<uint64_t>(ComputeChecksum(AsBytes(position), nonce_seed), 1),
           .timestamp_ms = timestamp_ms};
@@ -93,6 +101,7 @@ bool WriteCheckpoint::IsSaveDue() const {
 void WriteCheckpoint::Save(State state) {
   nlohmann::json fields = state;
   fields["version"] = kFormatVersion;
+  if (state.needs_comparison) fields["needs_comparison"] = true;
   std::string value = fields.dump();
   WriteItem item{.key = key_, .value = value, .time_to_live = kTimeToLive};
   client::BatchAccess::Execute(client_, {.writes = {&item, 1}, .writer_token = state.token});
@@ -108,8 +117,8 @@ void WriteCheckpoint::Remove() {
   WriteItem item{.key = key_, .condition = Condition::kIfEqual, .expected_value = value_};
   client_.WriteBatch({&item, 1});
   if (item.status == Status::kOk || item.status == Status::kConditionFailed) return;
-  fmt::print(stderr, "The checkpoint {} may remain. To write this input again, pass --restart.\n",
-             key_);
+  ThrowError("everything is written, but the checkpoint remains: {} Repeat the command to finish.",
+             DescribeStatus(item.status));
 }
 
 bool WriteCheckpoint::IsStale() const {

@@ -48,7 +48,9 @@ class WriteCheckpoint {
     uint64_t resolved_position = 0;
     std::set<uint64_t> refused_nonces;
     uint64_t input_checksum = 0;  // Of an import's items before GetReservedPosition().
-    bool is_complete = false;   // Of a part of a restore: the run `token` will write nothing more.
+    bool is_complete = false;  // Of a part of a restore: the run `token` will write nothing more.
+    // Another import may have replaced items of `ranges`, and no run has compared them since.
+    bool needs_comparison = false;
     std::vector<Range> ranges;  // No item after them has been sent.
   };
 
@@ -67,8 +69,8 @@ class WriteCheckpoint {
   bool IsSaveDue() const;
   // Throws, and has no effect, if `state.token` is revoked.
   void Save(State state);
-  // Keeps a state that another run has saved. Only warns if the cluster fails, since an error could
-  // cause a repetition that writes everything again.
+  // Keeps a state that another run has saved. A run must not succeed without it: the next one
+  // would take the checkpoint for that of an interrupted run, and write nothing.
   void Remove();
 
  private:
@@ -87,6 +89,11 @@ void CheckLegacyCheckpoint(Client& client, std::string_view task_name, bool shou
 // completes the sentence "An interrupted run ...".
 [[noreturn]] void ThrowAmbiguousRepetition(std::string_view cause);
 
+// For a command whose input is that of the last finished one, which may have been killed just
+// before its exit. `change` completes the sentence "This input was written completely, and ...".
+[[noreturn]] void ThrowFinishedRepetition(std::string_view change);
+
+inline constexpr std::string_view kOtherImportCause = "another import may have replaced that part";
 inline constexpr std::string_view kStaleCheckpointCause = "ended over 24 hours ago";
 
 }  // namespace slotkv::bulk

@@ -43,8 +43,11 @@ size_t WritePipeline::PlanBatch(size_t item_bytes) const {
 
 void WritePipeline::WaitForRoom(size_t item_count) {
   BatchAccess::SleepUntil(client_, limiter_.GetNextTime());
+  // An interrupt ends the sleep early.
+  if (BatchAccess::GetTime(client_) < limiter_.GetNextTime()) ThrowIfInterrupted(client_);
   limiter_.ChargeKeys(item_count, options_.max_rate, BatchAccess::GetTime(client_));
   while (batches_.size() >= kMaxBatchCount) FinishOldestBatch();
+  interrupt_poller_.PollInterrupt();
 }
 
 void WritePipeline::SubmitItems(std::vector<WriteItem> items, uint64_t end_position,

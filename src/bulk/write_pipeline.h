@@ -9,6 +9,7 @@
 
 #include "base/rate_limiter.h"
 #include "base/types.h"
+#include "bulk/write_interrupt.h"
 #include "protocol/catalog/row_key.h"
 #include "slotkv/client.h"
 
@@ -44,6 +45,7 @@ class WritePipeline {
   size_t PlanBatch(size_t item_bytes) const;
 
   // Waits until a batch of `item_count` items may start. Call it before each SubmitItems().
+  // Throws if the client is interrupted.
   void WaitForRoom(size_t item_count);
   // Starts a batch that ends at `end_position`. `storage` owns the memory that `items` refer to.
   void SubmitItems(std::vector<WriteItem> items, uint64_t end_position,
@@ -76,6 +78,7 @@ class WritePipeline {
   uint64_t written_position_;
   std::deque<Batch> batches_;
   RateLimiter limiter_;
+  InterruptPoller interrupt_poller_{client_};
 };
 
 }  // namespace slotkv::bulk

@@ -34,8 +34,8 @@ def test_checkpoints_have_the_rows_and_optimizer_state_of_their_steps(client, ta
             expected_contents.append(read_stored_rows(client, table)[0])
             take_step(table, 2)
         assert checkpoint.wait().byte_count == path.stat().st_size
-    for count in (2, 1, 1):
-        assert slotkv.restore(client, *paths[:count]) == (len(IDS), True)
+    for count, restart in ((2, False), (1, False), (1, True)):
+        assert slotkv.restore(client, *paths[:count], restart=restart) == (len(IDS), True)
         table = client.open_table(table_name)
         contents, prefix = read_stored_rows(client, table)
         assert contents == expected_contents[count - 1]

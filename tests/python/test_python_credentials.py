@@ -2,12 +2,15 @@
 
 import asyncio
 import json
+import threading
 
 import numpy as np
 import pytest
 import redis
 import slotkv
 from harness import wire
+from harness.batch_proxy import open_batch_proxy
+from harness.bulk import ArrayFiles
 from harness.programs import format_flags
 from harness.reload import reload_node, reload_nodes
 
@@ -26,6 +29,7 @@ write = ["shared/users"]
 IDS = np.arange(100)
 ROWS = np.ones((len(IDS), 4), "float32")
 PERMISSION_DENIED_CODE = 6
+SCAN_FRAME_TYPE = 5
 
 
 def get_password(name):
@@ -175,6 +179,48 @@ def test_tools_use_the_credential(connect_as, cluster, tmp_path):
                              ("ads", "table", "drop", "shared/users")]:
         assert "Permission denied" in run_as(name, *arguments, expected_status=1).stderr
     assert "admin password" in run_as("ads", "cluster", "rebalance", expected_status=1).stderr
+
+
+def test_team_imports_into_its_existing_table(connect_as, cluster, tmp_path):
+    table = connect_as("ads").create_table("ads/items", "float32", 4)
+    command = ["import", "--table", "ads/items", "--password-file", tmp_path / "ads",
+               *ArrayFiles(tmp_path, "input").save_arrays(IDS, ROWS).flags]
+    cluster.run_cli(*command)
+    assert (table.get_rows(IDS)[0] == 1).all()
+    table.delete_rows(IDS)
+    assert "--restart" in cluster.run_cli(*command, expected_status=1).stderr
+
+
+def test_denial_does_not_depend_on_the_existence_of_a_table(connect_as):
+    client = connect_as("ads")
+    expect_denials(lambda: client.open_tables(["search/items"]),
+                   lambda: client.open_tables(["search/absent"]))
+    with pytest.raises(slotkv.TableNotFoundError):
+        client.open_tables(["shared/users", "ads/absent"])
+
+
+def test_dump_continues_after_the_drop_of_a_replaced_version(connect_as, cluster, tmp_path):
+    client = connect_as("ads")
+    table = client.import_batches("ads/items", [ROWS])
+    version = client.import_batches("ads/items", [2 * ROWS], new_version=True)
+
+    lock = threading.Lock()
+
+    def replace_version(body):
+        with lock:
+            if client.open_table("ads/items").version == table.version:
+                client.publish([version])
+                client.drop_version(table)
+        return True
+
+    with open_batch_proxy(cluster) as proxy:
+        proxy.filtered_types = {SCAN_FRAME_TYPE}
+        proxy.filter_write = replace_version
+        cluster.programs.run_command("slotkv", "dump", tmp_path / "dump", "--table", "ads/items",
+                                     "--password-file", tmp_path / "ads", "--seed", proxy.seed)
+    client.drop_table("ads/items")
+    slotkv.restore(client, tmp_path / "dump")
+    assert (client.open_table("ads/items").get_rows(IDS)[0] == 2).all()
 
 
 def test_open_connections_follow_a_reload(connect_as, cluster, credentials_path):

@@ -82,16 +82,7 @@ bool ImportInput::IsPrefixStored(const Table& table, uint64_t row_count) {
   Progress progress("Compared", "rows");
   for (uint64_t row = 0; row < row_count;) {
     const Rows rows = ReadChunk(row, row_count);
-    std::vector<char> stored_bytes(rows.bytes.size());
-    std::vector<Status> statuses(rows.GetRowCount());
-    table.GetRows(rows.ids, stored_bytes, statuses);
-    for (const Status status : statuses) {
-      if (status == Status::kNotFound || status == Status::kRowSizeMismatch) return false;
-      if (status != Status::kOk) {
-        ThrowError("a read failed: {} Repeat the command to resume.", DescribeStatus(status));
-      }
-    }
-    if (stored_bytes != rows.bytes) return false;
+    if (!bulk::AreRowsStored(table, rows)) return false;
     row += rows.GetRowCount();
     progress.Update(row, static_cast<double>(row) / static_cast<double>(row_count));
   }

@@ -43,6 +43,7 @@ class ImportInput final : public bulk::RowSource {
   bool IsPrefixStored(const Table& table, uint64_t row_count);
   // Also finds a store through a memory mapping in tmpfs, by reading the files.
   void CheckContentsUnchanged() override;
+  uint64_t GetContentsId() const override { return checksums_.at(GetRowCount()); }
 
  private:
   const bulk::File& GetIdsFile() const { return (ids_ ? *ids_ : rows_).GetFile(); }

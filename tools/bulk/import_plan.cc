@@ -64,6 +64,7 @@ class ImportPlanner {
     target_.SelectInterruptedVersion(input_id_);
     table_ = target_.GetTable();
     if (table_ == nullptr) return;
+    target_.CheckReplacedImport(input_id_);
     bulk::CheckLegacyCheckpoint(client, fmt::format("latest:{}", table_->id),
                                 options.should_restart || IsTableHidden());
     for (const auto& job : catalog_.jobs) LoadCheckpoint(job);
@@ -85,12 +86,16 @@ class ImportPlanner {
     if (table_ == nullptr) return plan;
     const bulk::WriteCheckpoint checkpoint(client_, table_->id, input_id_);
     const std::optional<State>& state = checkpoint.GetState();
-    if (!state || state->contents_id != contents_id) {
+    if ((!state || state->contents_id != contents_id) &&
+        target_.FindFinishedContentsId(input_id_) == contents_id) {
+      PlanFinishedInput(plan);
+    } else if (!state || state->contents_id != contents_id) {
       if (state) checkpoints_[input_id_] = *state;
       PlanNewInput(plan);
     } else if (!options_.should_restart && !options_.should_resume) {
       const std::optional<std::string_view> ambiguity = FindAmbiguity(checkpoint, input_id_);
       if (ambiguity) plan.should_resume = ResolveAmbiguity(*ambiguity);
+      plan.needs_comparison = target_.MayFollowOtherImport(*state, input_id_);
     }
     // The rows of the interrupted run may have expired, and the table must appear whole.
     if (IsTableHidden() && table_->definition.time_to_live_ms != 0 && !options_.should_resume) {
@@ -134,6 +139,17 @@ class ImportPlanner {
       return "another import, of other files, may have replaced that part";
     }
     return std::nullopt;
+  }
+
+  // The run that has written this input may have been killed before it could report that.
+  void PlanFinishedInput(ImportPlan& plan) {
+    const Table table(client_, client::MakeTableInfo(*table_));
+    plan.should_resume = false;
+    if (options_.should_resume) {
+      plan.finished_result = {table.GetInfo(), input_.GetRowCount()};
+    } else if (!IsTableHidden() && !input_.IsPrefixStored(table, input_.GetRowCount())) {
+      bulk::ThrowFinishedRepetition("rows have changed since");
+    }
   }
 
   // Completes `plan` for contents that no checkpoint describes.

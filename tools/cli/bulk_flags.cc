@@ -48,10 +48,12 @@ void BulkFlags::AddRateFlags(CLI::App& command) {
 
 void BulkFlags::AddResumeFlags(CLI::App& command) {
   AddRateFlags(command);
-  CLI::Option* const resume = command.add_flag(
-      "--resume", should_resume,
-      "Also continue a run that is over 24 hours old, or that another import followed");
-  command.add_flag("--restart", should_restart, "Do not resume an interrupted run")
+  CLI::Option* const resume =
+      command.add_flag("--resume", should_resume,
+                       "Write only what an earlier run has not written, even if that is ambiguous");
+  command
+      .add_flag("--restart", should_restart,
+                "Write everything, also if an earlier run has written it")
       ->excludes(resume);
   command.add_flag("--overwrite", should_overwrite,
                    "Resume even if that may write the last keys of the interrupted run twice");

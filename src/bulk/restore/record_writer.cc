@@ -34,6 +34,7 @@ class PassWriter {
     uint64_t index = input_.GetSource().SeekRecord(first_index_);
     for (auto block = std::make_shared<RecordBlock>(); input_.GetSource().ReadRecords(*block);
          block = std::make_shared<RecordBlock>()) {
+      interrupt_poller_.PollInterrupt();
       const uint64_t passed_count = std::max(index, first_index_);
       reporter.on_progress({is_row_pass_ ? "Restored the rows of" : "Restored the keys of",
                             "records", passed_count, ComputeFraction(passed_count, record_count)});
@@ -94,6 +95,7 @@ class PassWriter {
   const ExpiryTime cluster_start_time_;
   const Instant local_start_time_;
   uint64_t expired_count_ = 0;
+  InterruptPoller interrupt_poller_{client_};
   ResumableWriter writer_;
 };
 

@@ -7,6 +7,7 @@
 #include "bulk/job.h"
 #include "bulk/restore/record_writer.h"
 #include "bulk/restore/restore_target.h"
+#include "bulk/write_interrupt.h"
 #include "client/core/batch_access.h"
 #include "client/table/table_catalog.h"
 #include "protocol/catalog/job_rules.h"
@@ -32,7 +33,7 @@ class RestoreRun {
         record_client_(record_client),
         options_(options),
         start_version_(ReadJobs(client_).version),
-        input_(options),
+        input_(options, [this] { interrupt_poller_.PollInterrupt(); }),
         target_(client, input_, options) {}
 
   RestoreResult Execute() {
@@ -41,15 +42,13 @@ class RestoreRun {
     const WriteCheckpoint earlier = LoadCheckpoint(options_.part);
     const bool is_continued = target_.CheckStart(catalog, earlier);
     state_ = earlier.GetState().value_or(State{});
-    const auto is_own_finished_job = [this](const protocol::EndedJob& job) {
-      return job.token == state_.token && job.is_finished;
-    };
-    // An earlier run has made the tables live, and was interrupted before it removed the
-    // checkpoint.
-    const bool was_finished = is_continued && (!options_.should_restart || input_.HasSelection()) &&
-                              std::ranges::any_of(catalog.ended_jobs, is_own_finished_job);
+    // An earlier run has made the tables live, and was interrupted before its exit.
+    const bool was_finished = is_continued ? (!options_.should_restart || input_.HasSelection()) &&
+                                                 HasFinished(catalog, state_)
+                                           : target_.CheckFinishedRestore(catalog, earlier);
     std::vector<WriteCheckpoint> checkpoints;
     if (was_finished) {
+      state_.written_position = input_.GetEndPosition();
       ReportResumption();
       for (const TableRecord* const table : input_.MatchTables(catalog.tables)) {
         if (table != nullptr) tables_.push_back(*table);
@@ -58,7 +57,7 @@ class RestoreRun {
     } else {
       const Job job(client_, {.name = input_.GetJobName(),
                               .input_id = input_.GetInputId(),
-                              .start_version = start_version_,
+                              .start_version = target_.AdvanceStartVersion(catalog, start_version_),
                               .part = options_.part});
       const bool has_predecessor = target_.FindRestoreJob(catalog) != nullptr;
       job.RunWrites([&] { WritePart(job, is_continued, has_predecessor); });
@@ -184,7 +183,7 @@ class RestoreRun {
       for (const TableRecord& restored : tables_) {
         const TableRecord* const table = client::FindServedTable(catalog, restored.id);
         if (table == nullptr) {
-          ThrowError("a restored version was dropped; repeat the command to restore it again");
+          ThrowError("a restored version was dropped; pass --restart to restore it again");
         }
         if (table->role != protocol::VersionRole::kStaged) continue;
         const auto published = std::ranges::find_if(catalog.tables, [&](const TableRecord& other) {
@@ -193,6 +192,7 @@ class RestoreRun {
         command.changes.push_back(
             {table->id, published == catalog.tables.end() ? 0 : published->id});
       }
+      ThrowIfInterrupted(client_);
       try {
         if (!command.changes.empty()) client::ChangeCatalog(client_, command);
         return;
@@ -219,7 +219,7 @@ class RestoreRun {
   std::vector<JobRecord> ListOwnJobs(CatalogReply catalog) const {
     std::erase_if(catalog.jobs, [this](const JobRecord& job) {
       return job.table_id != 0 || job.input_id != input_.GetInputId() ||
-             job.part.count != options_.part.count;
+             job.name != input_.GetJobName() || job.part.count != options_.part.count;
     });
     return std::move(catalog.jobs);
   }
@@ -242,6 +242,7 @@ class RestoreRun {
   Client& record_client_;
   const RestoreOptions& options_;
   const protocol::CatalogVersion start_version_;  // From before the files were checked.
+  InterruptPoller interrupt_poller_{client_};
   const RestoreInput input_;
   const RestoreTarget target_;
   State state_;                      // Of the checkpoint, without the progress of the writes.

@@ -28,7 +28,8 @@ const TableRecord& FindDumpedTable(std::span<const TableRecord> tables, const st
 
 }  // namespace
 
-RestoreInput::RestoreInput(const RestoreOptions& options)
+RestoreInput::RestoreInput(const RestoreOptions& options,
+                           const std::function<void()>& poll_interrupt)
     : source_(OpenRecordSource(options.paths, options.part, options.reporter)),
       has_selection_(!options.tables.empty() || source_->GetDescription().has_only_tables),
       input_id_(std::max<uint64_t>(source_->GetDescription().dump_id, 1)) {
@@ -45,7 +46,9 @@ RestoreInput::RestoreInput(const RestoreOptions& options)
     tables_.push_back({table.definition, table.id, table.role, table.id});
   }
   if (has_selection_) SelectTables(options.tables);
-  source_->CheckRecords([this](std::string_view key) {
+  source_->CheckRecords([&](std::string_view key) {
+    constexpr uint64_t kRecordCountPerPoll = 64;
+    if (record_count_ % kRecordCountPerPoll == 0) poll_interrupt();
     const size_t key_class = ClassifyKey(key);
     ++record_count_;
     restored_count_ += key_class == kSkippedKey ? 0 : 1;
@@ -81,6 +84,11 @@ void RestoreInput::SelectTables(std::span<const std::string> references) {
   }
 }
 
+bool RestoreInput::HasTableName(std::string_view name) const {
+  return std::ranges::any_of(tables_,
+                             [&](const auto& table) { return table.definition.name == name; });
+}
+
 size_t RestoreInput::ClassifyKey(std::string_view key) const {
   const std::optional<uint64_t> table_id = client::DecodeTableId(key);
   const auto entry = table_id ? key_classes_.find(*table_id) : key_classes_.end();
@@ -91,9 +99,11 @@ size_t RestoreInput::ClassifyKey(std::string_view key) const {
 std::vector<const TableRecord*> RestoreInput::MatchTables(
     std::span<const TableRecord> catalog_tables) const {
   using Identity = std::tuple<std::string_view, protocol::VersionRole, uint64_t>;
-  const auto make_identity = [](const auto& table, uint64_t dumped_id) {
-    return Identity(table.definition.name, table.role,
-                    table.role == protocol::VersionRole::kPublished ? 0 : dumped_id);
+  // A selected table keeps its `creation_id` when it is published or replaced.
+  const auto make_identity = [this](const auto& table, uint64_t dumped_id) {
+    const auto role = has_selection_ ? protocol::VersionRole::kStaged : table.role;
+    return Identity(table.definition.name, role,
+                    role == protocol::VersionRole::kPublished ? 0 : dumped_id);
   };
   absl::flat_hash_map<Identity, const TableRecord*> served_tables;
   for (const TableRecord& table : catalog_tables) {

@@ -17,12 +17,15 @@ class RestoreInput {
   static constexpr size_t kSkippedKey = SIZE_MAX - 1;
 
   // Reads and verifies the files, or throws. `options` must outlive the object.
-  explicit RestoreInput(const RestoreOptions& options);
+  // `poll_interrupt` is called regularly meanwhile, and may throw.
+  explicit RestoreInput(
+      const RestoreOptions& options, const std::function<void()>& poll_interrupt = [] {});
 
   RecordSource& GetSource() const { return *source_; }
   // Whether the restore only adds a version of each of GetTables() to a running cluster.
   bool HasSelection() const { return has_selection_; }
   const std::vector<protocol::AddTables::Table>& GetTables() const { return tables_; }
+  bool HasTableName(std::string_view name) const;  // Of one of GetTables().
   size_t ClassifyKey(std::string_view key) const;
 
   bool HasOtherKeys() const { return has_other_keys_; }
@@ -36,7 +39,8 @@ class RestoreInput {
   // Both are of the job, and are equal for all parts.
   uint64_t GetInputId() const { return input_id_; }
   const std::string& GetJobName() const { return job_name_; }
-  // Returns the element of `catalog_tables` that stands for each of GetTables(), or null.
+  // Returns the element of `catalog_tables` that stands for each of GetTables(), or null. Of
+  // several versions from restores of this input, that is the last.
   std::vector<const protocol::TableRecord*> MatchTables(
       std::span<const protocol::TableRecord> catalog_tables) const;
   // Returns WriteCheckpoint::State::contents_id for those tables.

@@ -5,8 +5,10 @@
 #include "base/checksum.h"
 #include "base/throw_error.h"
 #include "bulk/format/reserved_keys.h"
+#include "bulk/write_interrupt.h"
 #include "client/core/batch_access.h"
 #include "client/table/table_catalog.h"
+#include "protocol/catalog/catalog.h"
 
 namespace slotkv::bulk {
 namespace {
@@ -21,12 +23,14 @@ constexpr size_t kScannedSlotCount = 128;    // Per batch.
 std::optional<std::string> SearchKeys(Client& client, const Part& part, const ScanOptions& options,
                                       absl::FunctionRef<bool(std::string_view)> is_match) {
   const std::vector<SlotId> slots = ListSlots(part, client::BatchAccess::GetSlotCount(client));
+  InterruptPoller interrupt_poller(client);
   for (size_t index = 0; index < slots.size();) {
     ScanState state{.started_slot_count = kSlotCount};
     while (index < slots.size() && state.cursors.size() < kScannedSlotCount) {
       state.cursors.push_back({slots[index++]});
     }
     for (Scanner scanner(client, options, std::move(state)); !scanner.IsDone();) {
+      interrupt_poller.PollInterrupt();
       if (const Status status = scanner.ReadPages(); status != Status::kOk) {
         ThrowError("a scan failed: {} Repeat the command to resume.", DescribeStatus(status));
       }
@@ -39,17 +43,34 @@ std::optional<std::string> SearchKeys(Client& client, const Part& part, const Sc
   return std::nullopt;
 }
 
+bool IsLive(const TableRecord* table) {
+  return table != nullptr && table->state == protocol::TableState::kLive;
+}
+
+bool IsStaged(const TableRecord* table) {
+  return table != nullptr && table->role == protocol::VersionRole::kStaged;
+}
+
 }  // namespace
+
+bool HasFinished(const protocol::CatalogReply& catalog, const State& state) {
+  return std::ranges::any_of(catalog.ended_jobs, [&](const protocol::EndedJob& job) {
+    return job.token == state.token && job.is_finished;
+  });
+}
 
 bool RestoreTarget::CheckStart(const protocol::CatalogReply& catalog,
                                const WriteCheckpoint& checkpoint) const {
   const std::optional<State>& state = checkpoint.GetState();
-  // Only this restore writes to its versions, and it does not continue one that was published.
+  // Only this restore writes to its versions until they are live.
   if (input_.HasSelection()) {
-    return state && state->contents_id == input_.ComputeContentsId(catalog.tables);
+    if (!state || state->contents_id != input_.ComputeContentsId(catalog.tables)) return false;
+    const std::vector<const TableRecord*> tables = input_.MatchTables(catalog.tables);
+    if (std::ranges::none_of(tables, IsLive)) return true;
+    return HasFinished(catalog, *state) &&
+           (!options_.should_restart || std::ranges::any_of(tables, IsStaged));
   }
-  if (state && GetLastRestoredInputId(catalog) == input_.GetInputId() &&
-      !IsAbandoned(catalog, checkpoint)) {
+  if (state && !IsObsolete(catalog, *state) && !IsAbandoned(catalog, checkpoint)) {
     if (input_.HasOtherKeys() && !options_.should_restart && !options_.should_resume &&
         checkpoint.IsStale()) {
       ThrowAmbiguousRepetition(kStaleCheckpointCause);
@@ -73,10 +94,68 @@ bool RestoreTarget::CheckStart(const protocol::CatalogReply& catalog,
   if (input_.HasOtherKeys() && state && state->GetReservedPosition() > 0 && FindKey()) {
     ThrowError(
         "an interrupted restore of this dump cannot resume, because its tables were dropped or "
-        "another dump was restored; pass --restart to write every key again, also over newer "
-        "writes");
+        "another dump was restored, or this one in other parts; pass --restart to write every key "
+        "again, also over newer writes");
+  }
+  const std::optional<protocol::EndedJob> previous = FindPreviousRestore(catalog);
+  if (input_.HasOtherKeys() && previous && previous->input_id == input_.GetInputId() &&
+      !previous->is_finished && previous->part.count != options_.part.count &&
+      (previous->end_version == 0 || FindKey())) {
+    ThrowError(
+        "an interrupted restore of this dump has the part count {}; repeat it with that count, or "
+        "pass --restart to write every key again, also over newer writes",
+        previous->part.count);
   }
   return false;
+}
+
+bool RestoreTarget::CheckFinishedRestore(const protocol::CatalogReply& catalog,
+                                         const WriteCheckpoint& checkpoint) const {
+  if (options_.should_restart) return false;
+  if (input_.HasSelection()) {
+    const std::vector<const TableRecord*> tables = input_.MatchTables(catalog.tables);
+    if (!std::ranges::all_of(tables, IsLive)) {
+      const std::optional<State>& state = checkpoint.GetState();
+      const auto is_published = [&](const TableRecord& table) {
+        return table.IsPublished() && input_.HasTableName(table.definition.name);
+      };
+      if (state && HasFinished(catalog, *state) &&
+          std::ranges::any_of(catalog.tables, is_published)) {
+        ThrowError(
+            "a version that an interrupted run has restored was dropped since; pass --restart to "
+            "restore it again, also over newer writes");
+      }
+      return false;
+    }
+  } else {
+    // CheckIsEmpty() has refused a cluster that still has the dump's tables.
+    const std::optional<protocol::EndedJob> previous = FindPreviousRestore(catalog);
+    if (!input_.GetTables().empty() || !input_.HasOtherKeys() || !options_.should_merge ||
+        !previous || !previous->is_finished || previous->input_id != input_.GetInputId() ||
+        !FindKey()) {
+      return false;
+    }
+  }
+  if (!options_.should_resume) ThrowFinishedRepetition("clients may have written since");
+  return true;
+}
+
+protocol::CatalogVersion RestoreTarget::AdvanceStartVersion(
+    const protocol::CatalogReply& catalog, protocol::CatalogVersion start_version) const {
+  // The catalog refuses a job once it has forgotten any that ended after its start version. The
+  // versions of the selected tables also show whether another restore has overtaken this one.
+  const auto has_switched = [&](const TableRecord& table) {
+    return table.switch_version > start_version && input_.HasTableName(table.definition.name);
+  };
+  const auto has_overtaken = [&](const protocol::EndedJob& job) {
+    return !IsOtherPart(job) && std::max(job.token, job.end_version) > start_version;
+  };
+  const std::vector<protocol::EndedJob>& ended_jobs = catalog.ended_jobs;
+  const bool can_advance = input_.HasSelection() &&
+                           ended_jobs.size() == protocol::Catalog::kMaxEndedJobCount &&
+                           std::ranges::none_of(catalog.tables, has_switched) &&
+                           std::ranges::none_of(ListRestores(catalog), has_overtaken);
+  return can_advance ? catalog.version : start_version;
 }
 
 void RestoreTarget::CheckIsEmpty() const {
@@ -125,14 +204,42 @@ const protocol::JobRecord* RestoreTarget::FindRestoreJob(
   return job == catalog.jobs.end() ? nullptr : &*job;
 }
 
-uint64_t RestoreTarget::GetLastRestoredInputId(const protocol::CatalogReply& catalog) const {
-  if (const protocol::JobRecord* const job = FindRestoreJob(catalog)) return job->input_id;
+std::vector<protocol::EndedJob> RestoreTarget::ListRestores(
+    const protocol::CatalogReply& catalog) const {
   const uint64_t name_hash = ComputeChecksum(input_.GetJobName());
-  uint64_t input_id = 0;
+  std::vector<protocol::EndedJob> jobs;
   for (const protocol::EndedJob& job : catalog.ended_jobs) {
-    if (job.table_id == 0 && job.name_hash == name_hash) input_id = job.input_id;
+    if (job.table_id == 0 && job.name_hash == name_hash) jobs.push_back(job);
   }
-  return input_id;
+  for (const protocol::JobRecord& job : catalog.jobs) {
+    if (job.table_id != 0 || job.name != input_.GetJobName()) continue;
+    jobs.push_back({.token = job.token, .input_id = job.input_id, .part = job.part});
+  }
+  std::ranges::sort(jobs, {}, &protocol::EndedJob::token);
+  return jobs;
+}
+
+bool RestoreTarget::IsOtherPart(const protocol::EndedJob& job) const {
+  return job.end_version == 0 && job.input_id == input_.GetInputId() &&
+         job.part.count == options_.part.count && job.part != options_.part;
+}
+
+std::optional<protocol::EndedJob> RestoreTarget::FindPreviousRestore(
+    const protocol::CatalogReply& catalog) const {
+  std::optional<protocol::EndedJob> previous;
+  for (const protocol::EndedJob& job : ListRestores(catalog)) {
+    if (!IsOtherPart(job)) previous = job;
+  }
+  return previous;
+}
+
+bool RestoreTarget::IsObsolete(const protocol::CatalogReply& catalog, const State& state) const {
+  const std::vector<protocol::EndedJob> jobs = ListRestores(catalog);
+  return jobs.empty() || jobs.back().input_id != input_.GetInputId() ||
+         std::ranges::any_of(jobs, [&](const protocol::EndedJob& job) {
+           return job.token > state.token &&
+                  (job.input_id != input_.GetInputId() || job.part.count != options_.part.count);
+         });
 }
 
 bool RestoreTarget::IsAbandoned(const protocol::CatalogReply& catalog,

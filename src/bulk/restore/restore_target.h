@@ -7,6 +7,9 @@
 
 namespace slotkv::bulk {
 
+// Returns whether the catalog shows that the job of `state` has finished.
+bool HasFinished(const protocol::CatalogReply& catalog, const WriteCheckpoint::State& state);
+
 // Decides whether one part of a restore may write to a cluster. It examines only the keys of that
 // part's slots, since the other parts may be writing. It changes nothing, so that a refused run
 // does not stop another. Every method throws an error that names the cause.
@@ -18,6 +21,13 @@ class RestoreTarget {
   // Returns whether this run continues an earlier one. Throws if it may neither do that nor start
   // from the beginning.
   bool CheckStart(const protocol::CatalogReply& catalog, const WriteCheckpoint& checkpoint) const;
+  // For a run that continues no other. Returns whether an earlier run has restored this input, and
+  // the caller has chosen to write nothing. Throws if the caller has yet to choose.
+  bool CheckFinishedRestore(const protocol::CatalogReply& catalog,
+                            const WriteCheckpoint& checkpoint) const;
+  // Returns the version that BeginJob needs, for a run that began at `start_version`.
+  protocol::CatalogVersion AdvanceStartVersion(const protocol::CatalogReply& catalog,
+                                               protocol::CatalogVersion start_version) const;
   // Accepts the hidden tables of this restore, which have only the dump's rows.
   void CheckIsEmpty() const;
   // Returns the table IDs of the cluster's row keys, or at least those that the dump prefers.
@@ -27,8 +37,15 @@ class RestoreTarget {
   const protocol::JobRecord* FindRestoreJob(const protocol::CatalogReply& catalog) const;
 
  private:
-  // Returns the input of such a restore that began last, or zero if the catalog has forgotten it.
-  uint64_t GetLastRestoredInputId(const protocol::CatalogReply& catalog) const;
+  // Returns the restores with this job name that the catalog remembers, in order of token. A
+  // running one has no `end_version`.
+  std::vector<protocol::EndedJob> ListRestores(const protocol::CatalogReply& catalog) const;
+  bool IsOtherPart(const protocol::EndedJob& job) const;  // A running one, of this restore.
+  // Returns the last of ListRestores() that is no such part.
+  std::optional<protocol::EndedJob> FindPreviousRestore(
+      const protocol::CatalogReply& catalog) const;
+  // Returns whether a restore of another input or part count has replaced the run of `state`.
+  bool IsObsolete(const protocol::CatalogReply& catalog, const WriteCheckpoint::State& state) const;
   // Returns whether the keys that `checkpoint` has passed may be gone, because an operator has
   // dropped the restore's tables or, if it has none, has emptied the cluster. Throws if that is
   // unclear.

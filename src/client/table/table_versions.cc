@@ -106,7 +106,10 @@ std::vector<Table> OpenTables(Client& client, std::span<const std::string> names
   const CatalogReply catalog = ReadPublishedTables(client, names);
   std::vector<Table> tables;
   for (const std::string& name : names) {
-    tables.push_back(client::OpenRecord(client, name, FindTable(catalog, name)));
+    const TableRecord* const table = FindTable(catalog, name);
+    // Throws if the reply omits the table because the credential may not read it.
+    if (table == nullptr) client::ReadTablesOfName(client, name);
+    tables.push_back(client::OpenRecord(client, name, table));
   }
   return tables;
 }

@@ -1,9 +1,11 @@
 #include "frontend/auth/authorizer.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <fmt/core.h>
 
 #include <algorithm>
 
+#include "base/checksum.h"
 #include "frontend/resp/commands.h"
 #include "frontend/resp/scan_command.h"
 #include "protocol/batch_request.h"
@@ -100,12 +102,11 @@ Decision Authorizer::AuthorizeKey(std::string_view key, Permission permission,
 
 Decision Authorizer::FilterCatalogReply(const protocol::CatalogRequest& request,
                                         protocol::CatalogReply& reply) const {
-  const size_t hidden_count = std::erase_if(reply.tables, [this](const auto& table) {
+  // A query by hashes gets the same reply whether a hidden table exists or not.
+  std::erase_if(reply.tables, [this](const auto& table) {
     return AuthorizeName(table.definition.name, kRead) != kAllow;
   });
   const auto* const query = std::get_if<protocol::CatalogQuery>(&request);
-  // The client would conclude that a table that it has named does not exist.
-  if (hidden_count > 0 && query != nullptr && !query->published_name_hashes.empty()) return kDeny;
   for (protocol::TableRecord& table : reply.tables) {
     if (AuthorizeName(table.definition.name, kAdminister) == kAllow) continue;
     // A job with the same input ID would interfere with the table's restore.
@@ -128,13 +129,24 @@ Decision Authorizer::FilterCatalogReply(const protocol::CatalogRequest& request,
     if (is_hidden(job.table_id, job.name)) job = {.table_id = get_readable_id(job.table_id)};
   }
   std::erase(reply.jobs, protocol::JobRecord{});
+  // The name also covers the imports of its versions that the catalog has forgotten.
+  const bool administers_name =
+      query != nullptr && !query->name.empty() && AuthorizeName(query->name, kAdminister) == kAllow;
+  const uint64_t name_hash = administers_name ? ComputeChecksum(query->name) : 0;
+  absl::flat_hash_set<protocol::WriterToken> hidden_tokens;
   // A job needs the count and the versions of these, and the outcome of its own token.
   for (protocol::EndedJob& job : reply.ended_jobs) {
+    if (administers_name && job.table_name_hash == name_hash) continue;
     if (!is_hidden(job.table_id, "")) continue;
+    hidden_tokens.insert(job.token);
     job = {.token = job.token,
            .table_id = get_readable_id(job.table_id),
            .end_version = job.end_version,
            .is_finished = job.is_finished};
+  }
+  if (auto& receipts = reply.receipts.trailer) {
+    std::erase_if(*receipts,
+                  [&](const auto& entry) { return hidden_tokens.contains(entry.token); });
   }
   return result;
 }
@@ -228,6 +240,7 @@ Decision Authorizer::AuthorizeCatalogCommand(const protocol::ClientCommand& comm
         }
       },
       [&](const protocol::FinishJob& body) { add_decision(AuthorizeJob(body.token)); },
+      [&](const protocol::FinishImport& body) { add_decision(AuthorizeJob(body.receipt.token)); },
       // This includes SetTableLimit: a team must not raise its own limits.
       [&](const auto&) { add_decision(kDeny); }};
   std::visit(add_command, command);

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/checksum.h"
+#include "protocol/catalog/job_names.h"
 
 namespace slotkv::protocol {
 
@@ -126,17 +127,17 @@ void Catalog::MarkTableDropping(TableId table_id) {
   TableRecord& table = EditTable(table_id);
   table.state = TableState::kDropping;
   // A restore fails without this table, and must not go on to write its other keys.
-  const auto writes_table = [&, restore_id =
-                                    std::exchange(table.restore_id, 0)](const JobRecord& job) {
-    return job.table_id == table_id || (job.table_id == 0 && job.input_id == restore_id);
+  const auto writes_table = [&](const JobRecord& job) {
+    return job.table_id == table_id || IsRestoreOf(job, table);
   };
   table.drop_version = state_.revocation_version = state_.version;
   dropping_table_ids_.insert(table_id);
   while (true) {
     const auto job = std::ranges::find_if(state_.jobs, writes_table);
-    if (job == state_.jobs.end()) return;
+    if (job == state_.jobs.end()) break;
     EndJob(job->token, /*is_finished=*/false);
   }
+  table.restore_id = 0;
 }
 
 void Catalog::MarkTableDropped(TableId table_id, uint64_t deleted_row_count) {
@@ -200,6 +201,9 @@ void Catalog::EndJob(WriterToken token, bool is_finished) {
   if (state_.ended_jobs.size() >= kMaxEndedJobCount) {
     state_.forgotten_job_version =
         std::max(state_.forgotten_job_version, state_.ended_jobs.front().end_version);
+    std::erase_if(extension_.receipts, [this](const ImportReceipt& receipt) {
+      return receipt.token == state_.ended_jobs.front().token;
+    });
     state_.ended_jobs.erase(state_.ended_jobs.begin());
   }
   const auto job = std::ranges::find(state_.jobs, token, &JobRecord::token);
@@ -215,6 +219,15 @@ void Catalog::EndJob(WriterToken token, bool is_finished) {
        .part = job->part});
   state_.jobs.erase(job);
   state_.revocation_version = state_.version;
+}
+
+bool Catalog::IsRestoreOf(const JobRecord& job, const TableRecord& table) const {
+  if (job.table_id != 0 || job.input_id != table.restore_id) return false;
+  // Without a request, the batch may be one of 0.4.0, which compared only the IDs.
+  if (GetRequests().IsEmpty()) return true;
+  // A client chooses `input_id`, but needs a permission for each name.
+  const std::vector<std::string> names = ParseRestoreName(job.name);
+  return names.empty() || std::ranges::count(names, table.definition.name) > 0;
 }
 
 void Catalog::RecordLostCommands(TableId last_table_id) {

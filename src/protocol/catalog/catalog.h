@@ -82,6 +82,11 @@ class Catalog {
   void EndJob(WriterToken token, bool is_finished);
   // The last kMaxEndedJobCount, in the order in which they ended.
   const std::vector<EndedJob>& GetEndedJobs() const { return state_.ended_jobs; }
+  const std::vector<ImportReceipt>& GetReceipts() const { return extension_.receipts; }
+  // Requires: GetEndedJobs() has the job of `receipt`.
+  void AddReceipt(ImportReceipt receipt) { extension_.receipts.push_back(receipt); }
+  // Returns whether `job` is a restore whose end publishes `table`, and which ends with its drop.
+  bool IsRestoreOf(const JobRecord& job, const TableRecord& table) const;
   // No job that GetEndedJobs() omits has ended after this version.
   CatalogVersion GetForgottenJobVersion() const { return state_.forgotten_job_version; }
 
@@ -124,11 +129,14 @@ class Catalog {
   // Follows the tables and a zero byte. Snapshots of 0.4.0 lack it, so the commands of that release
   // must leave it at its default.
   struct Extension {
-    static auto GetFields(auto& self) { return std::tie(self.requests, self.barrier_target); }
+    static auto GetFields(auto& self) {
+      return std::tie(self.requests, self.barrier_target, self.receipts);
+    }
     bool operator==(const Extension&) const = default;
 
     RequestLog requests;
     CatalogVersion barrier_target = 0;
+    std::vector<ImportReceipt> receipts;
   };
 
   // Returns the record for a change, after it has been saved in the history.

@@ -130,16 +130,17 @@ CommandResult ExecuteCommand(const RecoverCatalog& command, Catalog& catalog) {
   return {};
 }
 
-// The IDs of a cluster start at a random point, so that a new table does not adopt row keys that
-// were copied from another cluster. A restore instead continues the IDs of its dump.
-void SeedTableIds(const ClientCommand& command, uint64_t request_id, Catalog& catalog) {
-  if (catalog.GetLastTableId() != 0) return;
+bool CreatesTable(const ClientCommand& command) {
   const auto* const job = std::get_if<BeginJob>(&command);
-  if (std::holds_alternative<CreateTable>(command) ||
-      std::holds_alternative<CreateVersion>(command) || (job != nullptr && job->definition)) {
-    constexpr int kSeedBits = 39;
-    catalog.RaiseLastTableId(request_id >> (64 - kSeedBits));
-  }
+  return std::holds_alternative<CreateTable>(command) ||
+         std::holds_alternative<CreateVersion>(command) || (job != nullptr && job->definition);
+}
+
+// The IDs of a cluster start at a random point, so that a new table does not adopt row keys that
+// were copied from another cluster. A restore of the cluster instead continues the IDs of its dump.
+void SeedTableIds(uint64_t request_id, Catalog& catalog) {
+  constexpr int kSeedBits = 39;
+  if (catalog.GetLastTableId() == 0) catalog.RaiseLastTableId(request_id >> (64 - kSeedBits));
 }
 
 CommandResult AddCatalogVersion(CommandResult result, const Catalog& catalog) {
@@ -150,7 +151,12 @@ CommandResult AddCatalogVersion(CommandResult result, const Catalog& catalog) {
 
 CommandResult ExecuteCommand(const IdentifiedCommand& attempt, Catalog& catalog) {
   if (auto result = catalog.GetRequests().FindResult(attempt.identity)) return *std::move(result);
-  SeedTableIds(attempt.command, attempt.identity.request_id, catalog);
+  const auto* const job = std::get_if<BeginJob>(&attempt.command);
+  if (job != nullptr) EvictRestoresWithoutTables(catalog);
+  // A restore of selected tables has a name, and does not continue the IDs of its dump.
+  if (CreatesTable(attempt.command) || (job != nullptr && !job->name.empty())) {
+    SeedTableIds(attempt.identity.request_id, catalog);
+  }
   std::optional<CommandResult> refusal =
       CheckCallerState(attempt.command, attempt.identity, catalog);
   CommandResult result = AddCatalogVersion(
@@ -212,7 +218,7 @@ void ExecuteBatch(const CatalogBatch& batch, Catalog& catalog,
       continue;
     }
     if (const auto* const command = std::get_if<ClientCommand>(&logged->command)) {
-      SeedTableIds(*command, logged->request_id, catalog);
+      if (CreatesTable(*command)) SeedTableIds(logged->request_id, catalog);
     }
     CommandResult result = std::visit(
         [&](const auto& command) { return ExecuteCommand(command, catalog); }, logged->command);
@@ -260,6 +266,7 @@ CatalogReply ExecuteQuery(const CatalogQuery& query, const Catalog& catalog) {
   if (query.includes_jobs) {
     reply.jobs = catalog.GetJobs();
     reply.ended_jobs = catalog.GetEndedJobs();
+    if (!query.name.empty()) reply.receipts.trailer = catalog.GetReceipts();
   }
   return reply;
 }

@@ -136,6 +136,15 @@ struct EndedJob {
   JobPart part;
 };
 
+// What a finished import has written. The catalog keeps it as long as the job's EndedJob.
+struct ImportReceipt {
+  static auto GetFields(auto& self) { return std::tie(self.token, self.contents_id); }
+  bool operator==(const ImportReceipt&) const = default;
+
+  WriterToken token = 0;
+  uint64_t contents_id = 0;  // Equal for equal inputs of one `input_id`.
+};
+
 // One name of a publication.
 struct VersionChange {
   static auto GetFields(auto& self) { return std::tie(self.table_id, self.replaced_id); }
@@ -178,7 +187,7 @@ struct CatalogQuery {
   Trailing<FirstPage> first_page;
 };
 
-// Clients send the commands from here to DropVersion. Each is safe to execute again.
+// Clients send the commands from here to FinishImport. Each is safe to execute again.
 
 // Returns the published table of that name, whatever its definition and state, or else a new live
 // one.
@@ -288,8 +297,15 @@ struct DropVersion {
   CatalogVersion switch_version = 0;
 };
 
+// Like FinishJob, and stores `receipt`.
+struct FinishImport {
+  static auto GetFields(auto& self) { return std::tie(self.receipt); }
+
+  ImportReceipt receipt;
+};
+
 using ClientCommand = std::variant<CreateTable, DropTable, ForgetTable, BeginJob, AddTables,
-                                   FinishJob, CreateVersion, Publish, DropVersion>;
+                                   FinishJob, CreateVersion, Publish, DropVersion, FinishImport>;
 
 // The catalog executes only the first attempt of a request, and answers the others with its result.
 struct RequestIdentity {
@@ -333,7 +349,7 @@ struct CatalogReply {
   static auto GetFields(auto& self) {
     return std::tie(self.status, self.message, self.version, self.last_table_id, self.token,
                     self.tables, self.next_table_id, self.jobs, self.ended_jobs,
-                    self.switch_version);
+                    self.switch_version, self.receipts);
   }
 
   CatalogStatus status = CatalogStatus::kOk;
@@ -345,7 +361,8 @@ struct CatalogReply {
   TableId next_table_id = 0;        // The `first_table_id` of a query's next page, or zero.
   std::vector<JobRecord> jobs;
   std::vector<EndedJob> ended_jobs;
-  CatalogVersion switch_version = 0;  // Of a query: that of the latest publication.
+  CatalogVersion switch_version = 0;              // Of a query: that of the latest publication.
+  Trailing<std::vector<ImportReceipt>> receipts;  // Of a query of one name that includes jobs.
 };
 
 }  // namespace slotkv::protocol

@@ -16,6 +16,7 @@ namespace {
 
 constexpr std::string_view kRestoreNamePrefix = "tables ";
 constexpr std::string_view kJobInfix = "job:";
+constexpr std::string_view kLegacyImportInfix = "latest:";  // Of data formats 2 and 3.
 
 bool ConsumePrefix(std::string_view& text, std::string_view prefix) {
   const bool has_prefix = text.starts_with(prefix);
@@ -47,8 +48,10 @@ std::string FormatCheckpointKey(const CheckpointOwner& owner, uint64_t input_id)
 CheckpointOwner ParseCheckpointKey(std::string_view key) {
   CheckpointOwner owner;
   if (key.size() > kMaxKeyBytes || !ConsumePrefix(key, kCheckpointKeyPrefix) ||
-      !ConsumePrefix(key, kJobInfix))
+      !(key.starts_with(kJobInfix) || key.starts_with(kLegacyImportInfix))) {
     return owner;
+  }
+  key.remove_prefix(key.find(':') + 1);
   std::from_chars(key.begin(), key.end(), owner.table_id);
   if (const size_t index = key.find(' '); owner.table_id == 0 && index != std::string_view::npos) {
     owner.restore_name = key.substr(index + 1);

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <map>
 
 #include "base/checksum.h"
 #include "base/instrumentation.h"
@@ -175,10 +176,10 @@ std::vector<JobRecord> ListJobs(const Catalog& catalog, TableId table_id) {
   return jobs;
 }
 
-void PublishRestoredTables(uint64_t restore_id, Catalog& catalog) {
+void PublishRestoredTables(const JobRecord& job, Catalog& catalog) {
   std::vector<TableId> table_ids;
   for (const auto& [table_id, table] : catalog.GetTables()) {
-    if (table.restore_id != 0 && table.restore_id == restore_id) table_ids.push_back(table_id);
+    if (table.restore_id != 0 && catalog.IsRestoreOf(job, table)) table_ids.push_back(table_id);
   }
   for (const TableId table_id : table_ids) catalog.MarkTableLive(table_id);
 }
@@ -193,12 +194,35 @@ CommandResult FinishRestore(const JobRecord& job, CatalogVersion checked_version
   if (job.part.count > 1 && (jobs.size() < job.part.count || jobs.back().token > checked_version)) {
     return {{.jobs = std::move(jobs)}};
   }
-  PublishRestoredTables(job.input_id, catalog);
+  PublishRestoredTables(job, catalog);
   for (const JobRecord& part_job : jobs) catalog.EndJob(part_job.token, /*is_finished=*/true);
   return {};
 }
 
 }  // namespace
+
+void EvictRestoresWithoutTables(Catalog& catalog) {
+  // Leaves room for any one job, so that the BeginJob after it evicts no import instead.
+  constexpr size_t kMaxBytes = kMaxEncodedJobBytes - 2 * kMaxJobNameBytes;
+  size_t encoded_bytes = 0;
+  for (const JobRecord& job : catalog.GetJobs()) encoded_bytes += EncodeRecord(job).size();
+  if (encoded_bytes <= kMaxBytes) return;
+  std::multimap<uint64_t, const TableRecord*> tables_by_restore_id;
+  for (const auto& [table_id, table] : catalog.GetTables()) {
+    if (table.restore_id != 0) tables_by_restore_id.emplace(table.restore_id, &table);
+  }
+  for (const JobRecord& job : ListJobs(catalog, 0)) {
+    if (encoded_bytes <= kMaxBytes) return;
+    const auto [first, last] = tables_by_restore_id.equal_range(job.input_id);
+    const auto is_owned = [&](const auto& entry) {
+      return catalog.IsRestoreOf(job, *entry.second);
+    };
+    // A restore of the cluster has no name, and may have only keys.
+    if (job.name.empty() || std::any_of(first, last, is_owned)) continue;
+    encoded_bytes -= EncodeRecord(job).size();
+    catalog.EndJob(job.token, /*is_finished=*/false);
+  }
+}
 
 CommandResult ExecuteCommand(const BeginJob& command, Catalog& catalog) {
   const TableRecord* const table = FindTarget(command, catalog);
@@ -287,6 +311,14 @@ CommandResult ExecuteCommand(const FinishJob& command, Catalog& catalog) {
   const TableRecord* const table = catalog.FindTable(job->table_id);
   if (table == nullptr || table->state != TableState::kImporting) return {};
   return {{.jobs = ListJobs(catalog, job->table_id)}};
+}
+
+CommandResult ExecuteCommand(const FinishImport& command, Catalog& catalog) {
+  const JobRecord* const job = catalog.FindJob(command.receipt.token);
+  const bool is_running_import = job != nullptr && job->table_id != 0;
+  CommandResult result = ExecuteCommand(FinishJob{command.receipt.token}, catalog);
+  if (is_running_import) catalog.AddReceipt(command.receipt);
+  return result;
 }
 
 }  // namespace slotkv::protocol

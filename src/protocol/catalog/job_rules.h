@@ -18,6 +18,10 @@ inline constexpr size_t kMaxEncodedJobBytes = 256 * kKiB;
 inline constexpr std::string_view kSupersededMessage =
     "another run has taken over, or the table was dropped; this run stops";
 
+// Makes room for a BeginJob by ending the oldest restores of selected tables that own no table.
+// They have written no row, and no drop can end them.
+void EvictRestoresWithoutTables(Catalog& catalog);
+
 // Returns the token and, for an import, the table, which it creates in kImporting if it is absent.
 // The reply waits until no write of a conflicting job can commit.
 CommandResult ExecuteCommand(const BeginJob& command, Catalog& catalog);
@@ -30,5 +34,6 @@ CommandResult ExecuteCommand(const AddTables& command, Catalog& catalog);
 // Makes the job's tables live, or else returns the other jobs that keep its table in kImporting.
 // The parts of a restore finish together, or else the result has their jobs.
 CommandResult ExecuteCommand(const FinishJob& command, Catalog& catalog);
+CommandResult ExecuteCommand(const FinishImport& command, Catalog& catalog);
 
 }  // namespace slotkv::protocol

@@ -202,6 +202,7 @@ TEST_F(NamedCredentialTest, CatalogCommandNeedsToAdministerEachOfItsTables) {
         protocol::AddTables{own_restore, {{definition}}},
         protocol::AddTables{restore},
         protocol::FinishJob{restore},
+        protocol::FinishImport{{AddJob({.table_id = table_id})}},
         protocol::FinishJob{AddJob({.table_id = table_id, .name = "tables ads/a"})},
     };
     for (const protocol::ClientCommand& command : commands) {
@@ -213,7 +214,8 @@ TEST_F(NamedCredentialTest, CatalogCommandNeedsToAdministerEachOfItsTables) {
   EXPECT_EQ(DecideCommand(protocol::BeginJob{}), kDeny);
   EXPECT_EQ(DecideCommand(protocol::AddTables{own_restore, {}, /*min_last_table_id=*/99}), kDeny);
   const protocol::WriterToken token = AddJob({.name = "tables ads/a", .input_id = kRestoreId});
-  EXPECT_EQ(DecideCommand(protocol::FinishJob{token}), kDeny);
+  // JobIsolationTest shows that it cannot affect the other table of that restore ID.
+  EXPECT_EQ(DecideCommand(protocol::FinishJob{token}), kAllow);
 }
 
 TEST_F(NamedCredentialTest, CatalogReplyOmitsOtherTablesAndJobs) {
@@ -229,7 +231,9 @@ TEST_F(NamedCredentialTest, CatalogReplyOmitsOtherTablesAndJobs) {
   protocol::CatalogReply reply_for_names = reply;
   EXPECT_EQ(authorizer.FilterCatalogReply(protocol::CatalogQuery{.published_name_hashes = {1}},
                                           reply_for_names),
-            kDeny);
+            kAllow);
+  EXPECT_EQ(reply_for_names.tables.size(), 4);
+  reply.receipts.trailer = {{5, 1}, {6, 2}};
   EXPECT_EQ(authorizer.FilterCatalogReply(protocol::CatalogQuery{}, reply), kAllow);
   ASSERT_EQ(reply.tables.size(), 4);
   EXPECT_EQ(reply.tables.front().id, kReadableTable);
@@ -238,6 +242,7 @@ TEST_F(NamedCredentialTest, CatalogReplyOmitsOtherTablesAndJobs) {
                             {1, kOwnTable}, {0, kReadableTable}, {3, 0, "tables ads/a"}}));
   EXPECT_EQ(reply.ended_jobs,
             (std::vector<protocol::EndedJob>{{5, kOwnTable, 1, 2, 7}, {6, 0, 0, 0, 8, true}}));
+  EXPECT_EQ(reply.receipts.trailer, (std::vector<protocol::ImportReceipt>{{5, 1}}));
 }
 
 TEST_F(NamedCredentialTest, NodeWithoutTheCatalogPermitsNoRow) {
