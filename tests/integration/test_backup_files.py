@@ -100,24 +100,51 @@ def test_overwrite_keeps_the_parts_that_another_manifest_needs(shared_cluster, t
     assert len(list(tmp_path.iterdir())) == 4
 
 
-@pytest.mark.parametrize("killed_index", range(3))
-def test_part_that_is_killed_after_the_cut_is_repeated_alone(shared_cluster, tmp_path,
-                                                             killed_index):
-    write_values(shared_cluster, {b"part:%d" % index: b"value" for index in range(1000)})
-    path = tmp_path / "all.dump"
-    processes = {index: start_part(shared_cluster, path, index, 3) for index in (0, 2)}
+def start_parts_until_cut(cluster, path):
+    """Returns three parts by index. Part 2 has published its file, and part 1 is paused before."""
+    write_values(cluster, {b"part:%d" % index: b"value" for index in range(1000)})
+    processes = {index: start_part(cluster, path, index, 3) for index in (0, 2)}
     wait_until(lambda: read_status(path, 0)[2] and read_status(path, 2)[2])
     # Part 0 counts a status once it has seen it change.
     for index in (2, 0, 0, 0):
         heartbeat = read_status(path, index)[0]
         wait_until(lambda: read_status(path, index)[0] != heartbeat)
     processes[2].send_signal(signal.SIGSTOP)
-    processes[1] = start_part(shared_cluster, path, 1, 3)
+    processes[1] = start_part(cluster, path, 1, 3)
     wait_until(lambda: read_status(path, 1)[1] == AT_CUT)
     processes[1].send_signal(signal.SIGSTOP)
     processes[2].send_signal(signal.SIGCONT)
-    # Part 2 has then published its file, and part 1 has not.
-    kill_process_when(processes[killed_index], lambda: read_status(path, 2)[1] == FINISHING)
+    wait_until(lambda: read_status(path, 2)[1] == FINISHING)
+    return processes
+
+
+@pytest.mark.parametrize("case", ["repeated", "resumed with overwrite", "next dump"])
+def test_part_that_is_repeated_after_the_dump_is_complete(shared_cluster, tmp_path, case):
+    path = tmp_path / "all.dump"
+    processes = start_parts_until_cut(shared_cluster, path)
+    kill_process_when(processes.pop(2), lambda: True)
+    processes[1].send_signal(signal.SIGCONT)
+    for process in processes.values():
+        finish_process(process)
+    manifest = path.read_bytes()
+    flags = [] if case == "repeated" else ["--resume", "--overwrite"]
+    if case == "next dump":
+        for process in [start_part(shared_cluster, path, index, 3, *flags) for index in (2, 1, 0)]:
+            finish_process(process)
+    else:
+        result = finish_process(start_part(shared_cluster, path, 2, 3, "--timeout=3", *flags))
+        assert "The dump is complete" in result.stderr
+    assert (path.read_bytes() != manifest) == (case == "next dump")
+    shared_cluster.run_cli("restore", "--check", path)
+    assert len(list(tmp_path.iterdir())) == 3
+
+
+@pytest.mark.parametrize("killed_index", range(3))
+def test_part_that_is_killed_after_the_cut_is_repeated_alone(shared_cluster, tmp_path,
+                                                             killed_index):
+    path = tmp_path / "all.dump"
+    processes = start_parts_until_cut(shared_cluster, path)
+    kill_process_when(processes[killed_index], lambda: True)
     processes[killed_index] = start_part(shared_cluster, path, killed_index, 3, "--resume")
     wait_until(lambda: read_status(path, killed_index)[1] not in (AT_CUT, FINISHING))
     processes[1].send_signal(signal.SIGCONT)

@@ -13,9 +13,12 @@ part 0 before a cut, or the dump complete.
 
 **Rejected.** Looking for the file in the manifest. The user may have moved that. Instead, part 0 removes all checkpoints before it publishes, so a checkpoint proves that no manifest names the file.
 
+**Incomplete first fix.** An independent model tester of it repeated a part only after part 0 had finished, and that repetition failed. The part now finds its spool's file ID in the manifest, cleans up and succeeds.
+With `--overwrite` it may instead belong to the next dump, so it needs `--resume` and first waits one timeout for a part 0.
+
 **Remainder.** A dump whose cut Python's `take_cut()` has fixed fails instead of taking a later one; `resume=True` continues it without a new scan. If part 0 is killed between removing the
 checkpoints and its rename, the other parts scan again.
 
 **Cost.** One more checkpoint per part, and one more sync of the directory.
 
-**Test.** `test_part_that_is_killed_after_the_cut_is_repeated_alone` in `tests/integration/test_backup_files.py`, for part 0, a part that has published and one that has not.
+**Test.** `test_part_that_is_killed_after_the_cut_is_repeated_alone` in `tests/integration/test_backup_files.py`, for part 0, a part that has published and one that has not, and `test_part_that_is_repeated_after_the_dump_is_complete`.

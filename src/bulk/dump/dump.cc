@@ -32,7 +32,14 @@ std::optional<DumpResult> ResolvePublishedFile(Client& client, const DumpOptions
                                                const DumpPlan& plan) {
   if (options.part.index == 0) return std::nullopt;
   const std::filesystem::path stem = plan.GetStem(options.part.index);
-  const std::optional<uint64_t> file_id = PartOutput::ReadFileId(stem);
+  const std::optional<uint64_t> accepted_id = plan.FindAcceptedFileId();
+  const std::optional<uint64_t> file_id = accepted_id ? accepted_id : PartOutput::ReadFileId(stem);
+  // With --overwrite, a run after a complete dump is a part of a new one if part 0 runs too.
+  const bool may_replace = accepted_id && options.should_overwrite;
+  if (may_replace && !options.should_resume) return std::nullopt;
+  const Instant completion_time =
+      BatchAccess::GetTime(client) +
+      (may_replace ? BatchAccess::GetDefaultTimeout(client) : Duration{});
   if (!file_id) return std::nullopt;
   const std::filesystem::path path = MakePartPath(options.path, options.part.index, *file_id);
   if (!exists(path)) return std::nullopt;
@@ -41,7 +48,10 @@ std::optional<DumpResult> ResolvePublishedFile(Client& client, const DumpOptions
   const DumpResult result = board.GetOwnStatus().result = board.ReadOwnStatus().result;
   const PartStatus& first = board.GetWatchedStatuses().front();
   while (first.heartbeat == 0 || first.stage == kFinishing) {
-    if (board.HasFirstPartEnded() && plan.IsPartOfOutput(*file_id)) {
+    if (BatchAccess::GetTime(client) >= completion_time && board.HasFirstPartEnded() &&
+        plan.IsPartOfOutput(*file_id)) {
+      options.reporter.on_notice(
+          "The dump is complete, with this part's file of the interrupted run.");
       PartOutput::RemoveTemporaryFiles(stem);
       board.RemoveFiles();
       return result;
@@ -50,7 +60,7 @@ std::optional<DumpResult> ResolvePublishedFile(Client& client, const DumpOptions
     BatchAccess::SleepUntil(client, BatchAccess::GetTime(client) + kInterruptCheckInterval);
     board.ExchangeStatuses();
   }
-  if (PartOutput::ReadFileId(stem) == file_id) {
+  if (!accepted_id && PartOutput::ReadFileId(stem) == file_id) {
     SLOTKV_PROBE("dump.part_file_is_withdrawn");
     PartOutput::WithdrawFile(stem, file);
   }

@@ -8,6 +8,7 @@
 #include "base/checksum.h"
 #include "base/instrumentation.h"
 #include "base/throw_error.h"
+#include "bulk/dump/part_output.h"
 #include "client/core/batch_access.h"
 #include "client/table/table_catalog.h"
 #include "protocol/catalog/table_definition.h"
@@ -70,7 +71,7 @@ bool HasImportEnded(const protocol::CatalogReply& before, const protocol::Catalo
 DumpPlan::DumpPlan(Client& client, const DumpOptions& options)
     : client_(client), options_(options), table_references_(options.tables) {
   ValidatePart(options.part);
-  CheckOutputPath(options.path, options.should_overwrite);
+  CheckOutputPath(options.path, options.should_overwrite || FindAcceptedFileId());
   if (options.previous_path) {
     const Manifest& manifest = previous_.emplace(*options.previous_path).GetManifest();
     const std::optional<StoredDump> replaced = TryOpenDump(options.path);
@@ -168,6 +169,12 @@ bool DumpPlan::IsPartOfOutput(uint64_t file_id) const {
   const std::optional<StoredDump> dump = TryOpenDump(options_.path);
   return dump &&
          std::ranges::count(dump->GetManifest().other_parts, file_id, &PartFile::file_id) > 0;
+}
+
+std::optional<uint64_t> DumpPlan::FindAcceptedFileId() const {
+  if (options_.part.index == 0 || !is_regular_file(options_.path)) return std::nullopt;
+  const auto file_id = PartOutput::ReadSpooledFileId(GetStem(options_.part.index));
+  return file_id && IsPartOfOutput(*file_id) ? file_id : std::nullopt;
 }
 
 std::vector<std::filesystem::path> DumpPlan::PrepareReplacement() const {

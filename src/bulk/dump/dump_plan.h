@@ -31,6 +31,9 @@ class DumpPlan {
   std::filesystem::path GetStem(uint32_t part_index) const;  // Of a part's temporary files.
   // Returns whether the output path has a complete dump, one of whose parts has `file_id`.
   bool IsPartOfOutput(uint64_t file_id) const;
+  // Returns the ID of this part's file, if its last run was interrupted after part 0 had accepted
+  // that file, and the dump is complete.
+  std::optional<uint64_t> FindAcceptedFileId() const;
   // Checks that the dump may take its path. Returns those parts of the dump that has it which are
   // named after that path, unless a copy of its manifest in the same directory needs them.
   std::vector<std::filesystem::path> PrepareReplacement() const;

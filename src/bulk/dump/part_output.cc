@@ -90,6 +90,12 @@ std::optional<uint64_t> PartOutput::ReadFileId(const std::filesystem::path& stem
   return state ? std::optional(state->part_file.file_id) : std::nullopt;
 }
 
+std::optional<uint64_t> PartOutput::ReadSpooledFileId(const std::filesystem::path& stem) {
+  const std::filesystem::path path = AppendSuffix(CheckTemporaryFiles(stem), kSpoolSuffix);
+  if (ReadFilePrefix(path, kFileHeaderBytes).size() < kFileHeaderBytes) return std::nullopt;
+  return BlockReader(path).GetFileId();
+}
+
 void PartOutput::WithdrawFile(const std::filesystem::path& stem, File& file) {
   file.Rename(AppendSuffix(CheckTemporaryFiles(stem), kPartialSuffix));
 }

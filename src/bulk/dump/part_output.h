@@ -40,6 +40,8 @@ class PartOutput {
 
   // Returns the ID of the part's file by the checkpoint of `stem`, or nullopt without one.
   static std::optional<uint64_t> ReadFileId(const std::filesystem::path& stem);
+  // The same by the spool, which outlasts the checkpoint.
+  static std::optional<uint64_t> ReadSpooledFileId(const std::filesystem::path& stem);
   // Makes the published `file` the partial file of `stem` again.
   static void WithdrawFile(const std::filesystem::path& stem, File& file);
   static void RemoveCheckpoint(const std::filesystem::path& stem);
