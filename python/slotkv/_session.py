@@ -3,6 +3,7 @@
 import asyncio
 import concurrent.futures
 import contextlib
+import contextvars
 import dataclasses
 import functools
 import os
@@ -21,6 +22,7 @@ Path = str | os.PathLike[str]
 ConnectionAndTimeout = tuple[_native.Connection, float | None]
 AsyncResult = Coroutine[Any, Any, Result]
 _Parameters = ParamSpec("_Parameters")
+_TIMEOUT_INDEX = 4  # In the arguments of _native.Connection.
 
 
 @dataclasses.dataclass(frozen=True)
@@ -82,6 +84,11 @@ class Session:
     def __reduce__(self) -> tuple[Any, ...]:
         return Session, (self._connection_arguments, self._spin_duration, self.cluster_id,
                          self._fallback_seeds)
+
+    def resolve_timeout(self, timeout: float | None) -> float:
+        """Returns the client's timeout in place of None."""
+        converted = _convert_timeout(timeout)
+        return float(self._connection_arguments[_TIMEOUT_INDEX]) if converted is None else converted
 
     def get_connection(self) -> _native.Connection:
         return self.wait_for_connection(None)[0]
@@ -240,42 +247,41 @@ def defer_errors(
     return call_method
 
 
-async def run_in_thread(function: Callable[[], Result]) -> Result:
-    """Calls `function` outside the event loop. A cancellation interrupts its native calls."""
+async def run_in_thread(function: Callable[[], Result], max_wait: float | None = None) -> Result:
+    """Calls `function` outside the event loop. A cancellation interrupts its native calls.
+
+    Raises RequestTimeoutError if no thread becomes free within `max_wait` seconds.
+    """
     cancellation = _native.Cancellation()
+    has_started = threading.Event()
 
     def run_function() -> Result:
+        has_started.set()
         with cancellation:
             return function()
 
+    context = contextvars.copy_context()
+    future = asyncio.get_running_loop().run_in_executor(None, lambda: context.run(run_function))
     try:
-        return await asyncio.to_thread(run_function)
-    finally:
-        cancellation.cancel()
-
-
-async def read_in_thread(read: Callable[[float | None], Result], timeout: float | None) -> Result:
-    """Calls `read` outside the event loop, with what the wait for a thread leaves of `timeout`."""
-    if (timeout := _convert_timeout(timeout)) is None:
-        return await asyncio.to_thread(read, None)
-    deadline = time.monotonic() + timeout
-    has_started = threading.Event()
-
-    def run_read() -> Result:
-        has_started.set()
-        return read(max(0.0, deadline - time.monotonic()))
-
-    future = asyncio.get_running_loop().run_in_executor(None, run_read)
-    try:
-        await asyncio.wait([future], timeout=timeout)
+        await asyncio.wait([future], timeout=max_wait)
         if not has_started.is_set():
             check_status(Status.TIMEOUT)
         return await future
     finally:
+        cancellation.cancel()
         future.cancel()
 
 
-async def iterate_in_thread(iterator: Iterator[Result]) -> AsyncIterator[Result]:
+async def read_in_thread(read: Callable[[float | None], Result], timeout: float) -> Result:
+    """Calls `read` outside the event loop, with what the wait for a thread leaves of `timeout`."""
+    deadline = time.monotonic() + timeout
+    return await run_in_thread(lambda: read(max(0.0, deadline - time.monotonic())), timeout)
+
+
+async def iterate_in_thread(
+    iterator: Iterator[Result], session: Session, timeout: float | None
+) -> AsyncIterator[Result]:
     """Advances a blocking iterator, which never yields None, outside the event loop."""
-    while (element := await asyncio.to_thread(lambda: next(iterator, None))) is not None:
+    max_wait = session.resolve_timeout(timeout)
+    while (element := await run_in_thread(lambda: next(iterator, None), max_wait)) is not None:
         yield element

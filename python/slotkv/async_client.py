@@ -1,6 +1,6 @@
 """The asyncio client."""
 
-from collections.abc import AsyncIterator, Iterable
+from collections.abc import AsyncIterator, Callable, Iterable
 from functools import partial
 from typing import Any
 
@@ -10,7 +10,7 @@ from slotkv import _requests, changes
 from slotkv._arrays import Ids
 from slotkv._client_base import ClientBase, ValueAndExpiry, VersionState, copy_names
 from slotkv._import import Import
-from slotkv._requests import Bytes, Omitted, Pairs, TimeToLive
+from slotkv._requests import Bytes, Omitted, Pairs, Result, TimeToLive
 from slotkv._session import (
     AsyncResult, defer_errors, iterate_in_thread, read_in_thread, run_in_thread
 )
@@ -55,7 +55,7 @@ class AsyncClient(ClientBase):
 
         async def connect_and_read() -> ValueAndExpiry:
             _, remaining = await self._session.wait_for_connection_async(timeout)
-            return await read_in_thread(read_value, remaining)
+            return await read_in_thread(read_value, self._session.resolve_timeout(remaining))
 
         return connect_and_read()
 
@@ -115,16 +115,22 @@ class AsyncClient(ClientBase):
         self, prefix: Bytes = b"", *, timeout: float | None = None
     ) -> AsyncIterator[tuple[bytes, bytes]]:
         pages = self._scan_pages(_requests.copy_bytes(prefix), True, timeout)
-        return (entry async for entries in iterate_in_thread(pages) for entry in entries)
+        async_pages = iterate_in_thread(pages, self._session, timeout)
+        return (entry async for entries in async_pages for entry in entries)
 
     def scan_keys(
         self, prefix: Bytes = b"", *, timeout: float | None = None
     ) -> AsyncIterator[bytes]:
         pages = self._scan_pages(_requests.copy_bytes(prefix), False, timeout)
-        return (key async for entries in iterate_in_thread(pages) for key, _ in entries)
+        async_pages = iterate_in_thread(pages, self._session, timeout)
+        return (key async for entries in async_pages for key, _ in entries)
 
     async def take_cut(self, *, timeout: float | None = None) -> bytes:
-        return await read_in_thread(partial(changes.take_cut, self._session), timeout)
+        take_cut = partial(changes.take_cut, self._session)
+        return await read_in_thread(take_cut, self._session.resolve_timeout(timeout))
+
+    async def _run_query(self, query: Callable[[], Result]) -> Result:
+        return await run_in_thread(query, self._session.resolve_timeout(None))
 
     @defer_errors
     def get_rows(
@@ -182,10 +188,10 @@ class AsyncClient(ClientBase):
     async def open_table(
         self, name: str, dtype: DTypeLike = None, dimension: int | None = None
     ) -> AsyncTable:
-        return await run_in_thread(lambda: self._open_table(AsyncTable, name, dtype, dimension))
+        return await self._run_query(lambda: self._open_table(AsyncTable, name, dtype, dimension))
 
     async def list_tables(self) -> list[AsyncTable]:
-        return await run_in_thread(lambda: self._list_tables(AsyncTable))
+        return await self._run_query(lambda: self._list_tables(AsyncTable))
 
     async def drop_table(self, name: str | AsyncTable) -> None:
         await run_in_thread(lambda: self._drop_table(name))
@@ -218,10 +224,10 @@ class AsyncClient(ClientBase):
     @defer_errors
     def open_tables(self, names: Iterable[str]) -> AsyncResult[list[AsyncTable]]:
         name_list = copy_names(names)
-        return run_in_thread(lambda: self._open_tables(AsyncTable, name_list))
+        return self._run_query(lambda: self._open_tables(AsyncTable, name_list))
 
     async def list_versions(self, name: str) -> list[tuple[AsyncTable, VersionState]]:
-        return await run_in_thread(lambda: self._list_versions(AsyncTable, name))
+        return await self._run_query(lambda: self._list_versions(AsyncTable, name))
 
     async def drop_version(self, version: AsyncTable) -> None:
         await run_in_thread(lambda: self._drop_version(version))

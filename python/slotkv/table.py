@@ -334,12 +334,12 @@ class AsyncTable(_TableBase):
         return self._session.execute_async(request, timeout)
 
     def scan_rows(self, *, timeout: float | None = None) -> AsyncIterator[IdsAndRows]:
-        return iterate_in_thread(self._scan_rows(timeout))
+        return iterate_in_thread(self._scan_rows(timeout), self._session, timeout)
 
     def read_changes(
         self, since: bytes, until: bytes | None = None, *, timeout: float | None = None
     ) -> AsyncIterator[changes.Changes]:
-        return iterate_in_thread(self._read_changes(since, until, timeout))
+        return iterate_in_thread(self._read_changes(since, until, timeout), self._session, timeout)
 
 
 def _locate_error(

@@ -172,12 +172,23 @@ def test_updates_the_largest_row(client, table_name):
     assert np.all(table.get_rows([1])[0] == -9)
 
 
+@pytest.mark.parametrize("dtype", "f4 f8 i1 i8".split())
+def test_overflowing_sum_fails_only_its_own_id(client, table_name, dtype):
+    table = client.create_table(table_name, dtype, 1)
+    limit = (np.finfo if dtype[0] == "f" else np.iinfo)(dtype).max
+    deltas = np.array([[limit], [limit], [1], [limit], [limit], [-limit]], dtype)
+    with pytest.raises(slotkv.ResultOutOfRangeError) as caught:
+        table.add_rows([1, 1, 2, 3, 3, 3], deltas)
+    assert (caught.value.statuses == slotkv.Status.OK).tolist() == [False] * 2 + [True] * 4
+    rows, found = table.get_rows([1, 2, 3])
+    assert (rows.ravel().tolist(), found.tolist()) == ([0, 1, limit], [False, True, True])
+
+
 def test_invalid_update_changes_no_row(client, table, table_name):
     trained = client.create_table(table_name + "2", "float32", 4, optimizer=slotkv.Adagrad())
     for ids, gradients, learning_rate, message in [
         ([1, 2], [[1] * 4, [1, 1, 1, np.nan]], 1, "ID 2 is not finite"),
         ([1, 2], [[1] * 4, [np.inf] * 4], 1, "ID 2 is not finite"),
-        ([1, 1], [[3e38] * 4] * 2, 1, "repeated ID 1 overflows float32"),
         ([1], np.ones((1, 4)), 1, "gradients has dtype float64"),
         ([1, 2], ONES, 1, r"gradients has shape \(1, 4\)"),
         ([1], ONES, np.nan, "learning_rate is nan"),
@@ -187,6 +198,8 @@ def test_invalid_update_changes_no_row(client, table, table_name):
             trained.apply_gradients(ids, gradients, learning_rate)
     with pytest.raises(slotkv.ResultOutOfRangeError):
         trained.apply_gradients([1], 1e30 * ONES, 1)  # Only the accumulator overflows.
+    with pytest.raises(slotkv.ResultOutOfRangeError):
+        trained.apply_gradients([1, 1], [[3e38] * 4] * 2, 1)
     assert not trained.get_rows([1, 2])[1].any()
     with pytest.raises(ValueError, match="need an optimizer"):
         table.apply_gradients([1], ONES, 1)

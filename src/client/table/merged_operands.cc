@@ -14,8 +14,7 @@ void MergedOperands::Reserve(size_t row_count) {
 
 void MergedOperands::AddRow(const TableInfo& table, std::span<const uint64_t> id,
                             std::string_view operand, Status& status) {
-  const DataType operand_type = table.schema.GetOperandType();
-  const auto dtype = static_cast<protocol::ElementType>(operand_type);
+  const auto dtype = static_cast<protocol::ElementType>(table.schema.GetOperandType());
   if (!protocol::AreElementsFinite(dtype, operand)) {
     throw TableError(TableError::Code::kInvalidArgument,
                      fmt::format("table \"{}\": the delta or gradient of ID {} is not finite",
@@ -33,10 +32,24 @@ void MergedOperands::AddRow(const TableInfo& table, std::span<const uint64_t> id
   // The tables of other clusters share the ID 0, and every row of theirs fails.
   if (operand.size() == first.operand.size() &&
       !protocol::AddOperand(dtype, operand, &sums_[first.sum_offset])) {
-    throw TableError(
-        TableError::Code::kInvalidArgument,
-        fmt::format("table \"{}\": the sum for the repeated ID {} overflows {}", table.schema.name,
-                    protocol::FormatRowId(id), GetDataTypeName(operand_type)));
+    overflows_.emplace(entry->second, dtype);
+  }
+}
+
+// A later operand may bring a partial sum that has overflowed back into range.
+void MergedOperands::FinishSums() {
+  if (overflows_.empty()) return;
+  absl::flat_hash_map<size_t, std::vector<std::string_view>> operands;
+  for (const Row& row : rows_) {
+    if (overflows_.contains(row.first_index) &&
+        row.operand.size() == rows_[row.first_index].operand.size()) {
+      operands[row.first_index].push_back(row.operand);
+    }
+  }
+  for (const auto& [index, terms] : operands) {
+    if (protocol::SumOperands(overflows_.at(index), terms, &sums_[rows_[index].sum_offset])) {
+      overflows_.erase(index);
+    }
   }
 }
 
@@ -47,6 +60,7 @@ std::string_view MergedOperands::GetOperand(size_t row_index) const {
 }
 
 void MergedOperands::CopyStatuses() const {
+  for (const auto& [index, dtype] : overflows_) *rows_[index].status = Status::kResultOutOfRange;
   for (const Row& row : rows_) *row.status = *rows_[row.first_index].status;
 }
 

@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "protocol/catalog/catalog_records.h"
 #include "slotkv/table.h"
 
 namespace slotkv::client {
@@ -18,14 +19,19 @@ class MergedOperands {
  public:
   void Reserve(size_t row_count);
   // Adds the next row. `operand` and `status` must outlive this object. Throws TableError if the
-  // operand or the sum is not finite, or overflows.
+  // operand is not finite.
   void AddRow(const TableInfo& table, std::span<const uint64_t> id, std::string_view operand,
               Status& status);
+  // Call it after the last AddRow().
+  void FinishSums();
 
-  bool IsRepetition(size_t row_index) const { return rows_[row_index].first_index != row_index; }
-  // Requires: not IsRepetition(). The result is valid until the next AddRow().
+  // Returns whether the row gets no update of its own: it is a repetition, or its sum overflows.
+  bool IsOmitted(size_t row_index) const {
+    return rows_[row_index].first_index != row_index || overflows_.contains(row_index);
+  }
+  // Requires: not IsOmitted().
   std::string_view GetOperand(size_t row_index) const;
-  // Gives each repetition the status of its first occurrence.
+  // Sets the status of each omitted row.
   void CopyStatuses() const;
 
  private:
@@ -41,6 +47,7 @@ class MergedOperands {
   std::vector<Row> rows_;
   absl::flat_hash_map<std::array<uint64_t, 3>, size_t> first_indexes_;  // By table and ID.
   std::vector<char> sums_;
+  absl::flat_hash_map<size_t, protocol::ElementType> overflows_;  // Operand types, by first index.
 };
 
 }  // namespace slotkv::client

@@ -93,6 +93,7 @@ void RowCall::MergeOperands() {
                        part.statuses[row]);
     }
   }
+  operands_.FinishSums();
 }
 
 Status RowCall::Execute() {
@@ -122,7 +123,7 @@ bool RowCall::PrepareNextBatch() {
   if (unsent_count_ == 0) return false;
   UpdateTimeout();
   if (unsent_status_ == Status::kOk) {
-    // A whole batch of an update can be repetitions.
+    // A whole batch of an update can be omitted.
     while (unsent_count_ > 0 && gets_.empty() && writes_.empty()) BuildItems();
     return !gets_.empty() || !writes_.empty();
   }
@@ -151,7 +152,7 @@ void RowCall::BuildItems() {
         std::min({part.GetRowCount() - part.sent_count, free_keys.size(), free_bytes / row_bytes});
     for (protocol::RowKeyBuffer& buffer : free_keys.first(row_count)) {
       const size_t row = part.sent_count++;
-      if (IsRepetition(part, row)) continue;
+      if (IsOmitted(part, row)) continue;
       const std::string_view key =
           protocol::EncodeRowKey(part.info->table_id, part.GetId(row), buffer);
       if (IsGet()) {
@@ -194,7 +195,7 @@ void RowCall::CollectResults() {
   for (Part& part : parts_) {
     Status table_status = Status::kOk;
     for (size_t row = part.finished_count; row < part.sent_count; ++row) {
-      if (IsRepetition(part, row)) continue;
+      if (IsOmitted(part, row)) continue;
       const Status status = get_status(index++, part.row_bytes);
       SetStatus(part, row, status);
       if (!IsFailure(status) || IsCausedByValue(status)) continue;

@@ -74,8 +74,8 @@ class RowCall {
   bool IsGet() const { return options_.type == Type::kGet; }
   bool IsUpdate() const { return options_.type >= Type::kAdd; }
   // Returns whether the row has no item, because an earlier one carries its operand.
-  bool IsRepetition(const Part& part, size_t row) const {
-    return IsUpdate() && operands_.IsRepetition(part.first_row_index + row);
+  bool IsOmitted(const Part& part, size_t row) const {
+    return IsUpdate() && operands_.IsOmitted(part.first_row_index + row);
   }
   protocol::RowUpdate GetRowUpdate() const;
   Batch GetBatch() {

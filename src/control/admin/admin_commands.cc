@@ -73,7 +73,8 @@ absl::Status Rebalance(const json& request, SlotMap& map) {
 }
 
 absl::Status CancelMoves(const json& /*request*/, SlotMap& map) {
-  return ChangeAssignments(map, 0, kSlotCount - 1, [&](SlotRange& range) {
+  bool has_rebuild = false;
+  SLOTKV_RETURN_IF_ERROR(ChangeAssignments(map, 0, kSlotCount - 1, [&](SlotRange& range) {
     SlotAssignment& assignment = range.assignment;
     NodeList target;
     for (const Member voter : assignment.GetLatestConfiguration().voters)
@@ -81,6 +82,12 @@ absl::Status CancelMoves(const json& /*request*/, SlotMap& map) {
     const bool is_migrating = !std::ranges::all_of(
         target, [&](NodeId node) { return ContainsNode(assignment.target, node); });
     for (const NodeId node : target) map.nodes.at(node).is_draining = false;
+    // A node that was down or suspended has no vote, and the map does not tell whose replica this
+    // slot is rebuilding.
+    has_rebuild |= target.size() < protocol::kReplicaCount &&
+                   std::ranges::any_of(assignment.target, [&](NodeId node) {
+                     return map.IsUp(node) && !ContainsNode(target, node);
+                   });
     if (!is_migrating) return absl::OkStatus();
     for (const NodeId node : assignment.target) {
       if (target.size() < protocol::kReplicaCount && !ContainsNode(target, node)) {
@@ -89,7 +96,9 @@ absl::Status CancelMoves(const json& /*request*/, SlotMap& map) {
     }
     assignment.target = target;
     return absl::OkStatus();
-  });
+  }));
+  for (auto& [node, info] : map.nodes) info.is_draining &= !has_rebuild;
+  return absl::OkStatus();
 }
 
 // Returns the node that `receiver` replaces by default: the one in its rack, or else the leader.
@@ -229,6 +238,7 @@ NodeList ListLostVoters(const SlotMap& map, const SlotAssignment& assignment) {
 }
 
 // Retargets the failed nodes of the slots that need recovery, without waiting for the repair delay.
+// A slot needs two nodes, so this ends the drains of the running nodes if too few others are up.
 void EvacuateLostNodes(SlotMap& map) {
   std::set<NodeId> lost_nodes;
   for (const SlotRange& range : map.ranges) {
@@ -236,6 +246,12 @@ void EvacuateLostNodes(SlotMap& map) {
     for (const NodeId node : range.assignment.target) {
       if (!map.IsUp(node)) lost_nodes.insert(node);
     }
+  }
+  const auto is_eligible = [&](const auto& entry) {
+    return map.IsUp(entry.first) && !entry.second.is_draining;
+  };
+  if (!lost_nodes.empty() && std::ranges::count_if(map.nodes, is_eligible) < 2) {
+    for (auto& [node, info] : map.nodes) info.is_draining &= !map.IsUp(node);
   }
   EvacuateNodes(map, lost_nodes);
 }

@@ -1,6 +1,7 @@
 #include "protocol/row/row_arithmetic.h"
 
 #include <absl/container/fixed_array.h>
+#include <absl/numeric/int128.h>
 
 #define EIGEN_FAST_MATH 0  // Otherwise its square root is an approximation.
 #define EIGEN_MPL2_ONLY
@@ -243,6 +244,26 @@ bool AddOperand(ElementType dtype, std::string_view addend, char* sum) {
     Vector<Operand<Element>> addend_vector(addend);
     if (!AddVector(sum_vector, addend_vector)) return false;
     sum_vector.Store(sum);
+    return true;
+  });
+}
+
+bool SumOperands(ElementType dtype, std::span<const std::string_view> operands, char* sum) {
+  return VisitElementType(dtype, [&]<typename Element>(Element) {
+    using Number = Operand<Element>;
+    using Limits = std::numeric_limits<Number>;
+    using Total = std::conditional_t<std::is_integral_v<Number>, absl::int128, long double>;
+    for (size_t offset = 0; offset < operands.front().size(); offset += sizeof(Number)) {
+      Total total = 0;
+      for (const std::string_view operand : operands) {
+        Number term{};
+        std::memcpy(&term, operand.data() + offset, sizeof(term));
+        total += Total{term};
+      }
+      if (total < Total{Limits::lowest()} || total > Total{Limits::max()}) return false;
+      const auto result = static_cast<Number>(total);
+      std::memcpy(sum + offset, &result, sizeof(result));
+    }
     return true;
   });
 }

@@ -39,6 +39,9 @@ KeyStatus ApplyRowUpdate(const TableDefinition& table, const RowUpdateInput& inp
 // Adds the elements of `addend` to those at `sum`. Returns false, and stores nothing, if a result
 // overflows or is not finite. Requires: `dtype` is an operand type.
 bool AddOperand(ElementType dtype, std::string_view addend, char* sum);
+// Stores the total of `operands`, whose partial sums may overflow. Returns false if the total does.
+// Requires: `dtype` is an operand type, and `operands` are finite, equally long and at least one.
+bool SumOperands(ElementType dtype, std::span<const std::string_view> operands, char* sum);
 bool AreElementsFinite(ElementType dtype, std::string_view elements);
 
 }  // namespace slotkv::protocol

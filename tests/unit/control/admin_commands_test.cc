@@ -45,6 +45,28 @@ TEST_F(AdminCommandsTest, CancelEndsADrainWhoseReplicasDidNotFitButNoFinishedOne
   EXPECT_TRUE(map_.nodes[4].is_draining);
 }
 
+TEST_F(AdminCommandsTest, CancelEndsTheDrainOfANodeThatIsDown) {
+  map_.nodes[2].state = NodeState::kDown;
+  map_.ranges[0].assignment.active = CreateConfiguration(20, {0, 1});
+  ASSERT_TRUE(Execute("drain", R"({"node": 2})").ok());
+  EXPECT_TRUE(Execute("cancel").ok());
+  EXPECT_FALSE(map_.nodes[2].is_draining);
+}
+
+TEST_F(AdminCommandsTest, ForceRecoverUsesADrainedNodeOnlyIfNoOtherIsUp) {
+  map_.nodes[0].state = map_.nodes[1].state = NodeState::kDown;
+  map_.nodes[3].is_draining = true;
+  const protocol::SlotMap before = map_;
+  ASSERT_EQ(Execute("force-recover", kConfirmation).status(), absl::OkStatus());
+  EXPECT_TRUE(map_.nodes[3].is_draining);
+
+  map_ = before;
+  map_.nodes.erase(4);
+  ASSERT_EQ(Execute("force-recover", kConfirmation).status(), absl::OkStatus());
+  EXPECT_TRUE(map_.GetAssignment(0).pending->HasNode(3));
+  EXPECT_FALSE(map_.nodes[3].is_draining);
+}
+
 TEST_F(AdminCommandsTest, ErrorsNameTheValueAndTheLimit) {
   map_.nodes[3].state = map_.nodes[4].state = NodeState::kDown;
   const std::array<const char*, 3> test_cases[] = {
