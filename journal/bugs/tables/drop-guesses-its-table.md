@@ -13,7 +13,10 @@
 **Cause.** The client took every drop of such a name for a repetition. Only the published version had that rule, and Python let an error of the request that removes the entry escape, although the entry is the only evidence.
 
 **Fix.** `SelectDroppedTables()` decides once for all forms. If the name has an unfinished drop and a version that may be newer, the call fails and names both choices. A handle, or `--expected`, names the exact table.
-`--all-versions` drops from the newest version to the oldest and removes the entries last, so the IDs prove that the remaining versions belong to an interrupted run. A failure to remove an entry is no failure of the drop.
+`--all-versions` removes the entries last, and the entry of a version has the last table ID at its drop, which proves that the remaining versions belong to an interrupted run. A failure to remove an entry is no failure of the drop.
+
+My first version inferred that from the order of the IDs and the version of the last switch. A model tester of the fix showed that it refused a plain repetition in a restored cluster, whose tables have no switch
+(`TableCatalogTest.DropOfAllVersionsContinuesUnlessOneIsNewer`).
 
 I considered letting the refusal finish the earlier drop. A loop that retries would then delete the new table at its next attempt.
 

@@ -22,7 +22,7 @@ is refused if its version's import ended after its query.
 | Deriving a publication's reply from the current tables, as before | A late retry saw a rollback or a drop, and reported a conflict for a publication that had taken effect. The end of a publication now updates its stored result. |
 
 **Cost.** One more query per command, about 0.3 ms beside two commits in etcd. Up to about 1 MiB of memory and typically 150 KiB in the snapshot. Batches have a new command and snapshots a
-new section, so 0.4.0 cannot read them.
+new section; see [the rollback](rollback-skips-catalog-commands.md).
 
 **Test.** `CatalogModelTest` runs the client's functions with repeated and delayed attempts against a model, and catches the planted bugs `refused_command_is_executed_again` and
 `command_ignores_caller_state`. `test_refused_drop_stays_refused_after_a_restart` replays a captured frame.

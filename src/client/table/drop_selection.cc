@@ -1,5 +1,6 @@
 #include "client/table/drop_selection.h"
 
+#include <absl/strings/numbers.h>
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -16,11 +17,11 @@ using protocol::VersionRole;
 using Code = TableError::Code;
 
 // Returns whether a drop of all versions that has reached `dropped` certainly included `served`.
-// Such a drop takes the unpublished versions from the newest to the oldest, then the published one.
+// Such a drop takes the published version last.
 bool IsPartOfEarlierDrop(const TableRecord& served, const TableRecord& dropped) {
-  return dropped.role != VersionRole::kPublished &&
-         (served.id < dropped.id ||
-          (served.switch_version != 0 && served.switch_version < dropped.drop_version));
+  protocol::TableId last_table_id = 0;
+  if (!absl::SimpleAtoi(dropped.attributes, &last_table_id)) last_table_id = dropped.id;
+  return dropped.role != VersionRole::kPublished && served.id <= last_table_id;
 }
 
 void CheckDropIsUnambiguous(const std::vector<TableRecord>& tables) {
@@ -81,7 +82,6 @@ std::vector<TableRecord> SelectDroppedTables(std::vector<TableRecord> tables,
   if (tables.empty()) {
     throw TableError(Code::kNotFound, fmt::format("table \"{}\" does not exist", name));
   }
-  std::ranges::reverse(tables);
   std::ranges::stable_partition(tables, std::not_fn(&TableRecord::IsPublished));
   return tables;
 }

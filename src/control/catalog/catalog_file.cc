@@ -12,10 +12,19 @@ namespace {
 
 using protocol::CatalogBatch;
 
-constexpr size_t kRegionCount = 2;
 constexpr size_t kBlockBytes = 4 * kKiB;
-// Holds protocol::kMaxTableCount tables with names of the maximum length.
-constexpr size_t kRegionBytes = 20 * kMiB;
+// Holds protocol::kMaxTableCount records of about 250 bytes, the jobs and the results of requests.
+constexpr size_t kMaxRegionBytes = 32 * kMiB;
+// Region 1 alternates with region 0, or with region 2 if the snapshot is too large for region 0.
+constexpr size_t kRegionCount = 3;
+constexpr size_t kFirstRegionBytes = 20 * kMiB;
+constexpr size_t kFileBytes = kFirstRegionBytes + 2 * kMaxRegionBytes;
+
+size_t GetRegionBytes(size_t index) { return index == 0 ? kFirstRegionBytes : kMaxRegionBytes; }
+
+uint64_t GetRegionOffset(size_t index) {
+  return index == 0 ? 0 : kFirstRegionBytes + (index - 1) * kMaxRegionBytes;
+}
 
 struct RecordHeader {
   uint64_t payload_size;
@@ -23,7 +32,7 @@ struct RecordHeader {
 };
 
 size_t GetRecordSize(size_t payload_size) {
-  return RoundUp(sizeof(RecordHeader) + std::min(payload_size, kRegionBytes), kBlockBytes);
+  return RoundUp(sizeof(RecordHeader) + std::min(payload_size, kMaxRegionBytes), kBlockBytes);
 }
 
 // Bounds the bytes of snapshots that are written per byte of batches.
@@ -34,7 +43,7 @@ size_t GetMaxBatchBytes(size_t snapshot_size) {
 // Returns how much of each region is reserved for a snapshot record of `size` bytes. The next
 // snapshot also holds what its batches add, and is followed by batches of its own.
 size_t GetReservedBytes(size_t size) {
-  return std::min(size + 2 * GetMaxBatchBytes(size), kRegionBytes);
+  return std::min(size + 2 * GetMaxBatchBytes(size), kMaxRegionBytes);
 }
 
 }  // namespace
@@ -42,13 +51,12 @@ size_t GetReservedBytes(size_t size) {
 absl::Status CatalogFile::ReserveSpace(io::FileSystem& file_system) {
   const absl::StatusOr<std::vector<std::string>> names = file_system.ListFiles();
   if (!names.ok() || std::ranges::count(*names, kFileName) > 0) return names.status();
-  const absl::StatusOr<io::FileHandle> file =
-      file_system.OpenFile(kFileName, kRegionCount * kRegionBytes);
+  const absl::StatusOr<io::FileHandle> file = file_system.OpenFile(kFileName, kFileBytes);
   if (!file.ok()) return file.status();
   const auto zeros = storage::DirectBuffer::CreateZeroed(GetReservedBytes(kBlockBytes));
   absl::Status status;
-  for (size_t index = 0; index < kRegionCount; ++index) {
-    status.Update(file_system.WriteFile(*file, index * kRegionBytes, zeros.GetSpan()));
+  for (const size_t index : {0, 1}) {
+    status.Update(file_system.WriteFile(*file, GetRegionOffset(index), zeros.GetSpan()));
   }
   file_system.CloseFile(*file);
   return status;
@@ -56,8 +64,7 @@ absl::Status CatalogFile::ReserveSpace(io::FileSystem& file_system) {
 
 absl::Status CatalogFile::Open() {
   if (file_) return absl::OkStatus();
-  const absl::StatusOr<io::FileHandle> file =
-      file_system_.OpenFile(kFileName, kRegionCount * kRegionBytes);
+  const absl::StatusOr<io::FileHandle> file = file_system_.OpenFile(kFileName, kFileBytes);
   if (file.ok()) file_ = *file;
   return file.status();
 }
@@ -68,8 +75,10 @@ void CatalogFile::Load(LoadCallback on_done) {
 }
 
 void CatalogFile::ReadRecord(std::unique_ptr<LoadState> load, size_t size) {
-  if (load->position.offset + size > kRegionBytes) return FinishRegion(std::move(load));
-  const uint64_t offset = load->position.region_index * kRegionBytes + load->position.offset;
+  const size_t region_index = load->position.region_index;
+  if (load->position.offset + size > GetRegionBytes(region_index))
+    return FinishRegion(std::move(load));
+  const uint64_t offset = GetRegionOffset(region_index) + load->position.offset;
   buffer_ = storage::DirectBuffer(size);
   loop_.Read(*file_, offset, buffer_.GetSpan(),
              [this, load = std::move(load)](const absl::Status& status) mutable {
@@ -136,7 +145,8 @@ void CatalogFile::Save(const std::string& cluster_id, protocol::CatalogStamp sta
   if (!batches.empty() && cluster_id == end_.cluster_id && batches.front().base == end_.stamp &&
       batches.back().result == stamp) {
     const std::string payload = EncodeRecord(batches);
-    if (end_.offset + GetRecordSize(payload.size()) <= std::min(end_.max_offset, kRegionBytes)) {
+    if (end_.offset + GetRecordSize(payload.size()) <=
+        std::min(end_.max_offset, GetRegionBytes(end_.region_index))) {
       Position position = end_;
       position.stamp = stamp;
       return WriteRecord(position, payload, std::move(on_done));
@@ -145,11 +155,12 @@ void CatalogFile::Save(const std::string& cluster_id, protocol::CatalogStamp sta
   std::string payload = EncodeRecord(Snapshot{end_.generation + 1, stamp, encode_snapshot()});
   AppendField(payload, cluster_id);
   const size_t size = GetRecordSize(payload.size());
-  if (size > kRegionBytes) {
+  if (size > kMaxRegionBytes) {
     return on_done(absl::ResourceExhaustedError(
-        fmt::format("the table catalog has {} bytes; the limit is {}", size, kRegionBytes)));
+        fmt::format("the table catalog has {} bytes; the limit is {}", size, kMaxRegionBytes)));
   }
-  const Position position{.region_index = 1 - end_.region_index,
+  const size_t alternate_index = size <= kFirstRegionBytes ? 0 : 2;
+  const Position position{.region_index = end_.region_index == 1 ? alternate_index : 1,
                           .max_offset = size + GetMaxBatchBytes(size),
                           .generation = end_.generation + 1,
                           .stamp = stamp,
@@ -162,15 +173,16 @@ void CatalogFile::Save(const std::string& cluster_id, protocol::CatalogStamp sta
 }
 
 void CatalogFile::AllocateRegions(size_t region_index, size_t size, Callback<void()> on_done) {
-  if (region_index == kRegionCount) return on_done();
-  loop_.Allocate(*file_, region_index * kRegionBytes, size,
+  if (region_index == (size <= kFirstRegionBytes ? 2 : kRegionCount)) return on_done();
+  loop_.Allocate(*file_, GetRegionOffset(region_index),
+                 std::min(size, GetRegionBytes(region_index)),
                  [=, this, on_done = std::move(on_done)](const absl::Status& /*status*/) mutable {
                    AllocateRegions(region_index + 1, size, std::move(on_done));
                  });
 }
 
 void CatalogFile::WriteRecord(Position position, std::string_view payload, io::IoCallback on_done) {
-  const uint64_t offset = position.region_index * kRegionBytes + position.offset;
+  const uint64_t offset = GetRegionOffset(position.region_index) + position.offset;
   buffer_ = storage::DirectBuffer::CreateZeroed(GetRecordSize(payload.size()));
   position.checksum = ComputeChecksum(payload, position.checksum);
   position.offset += buffer_.size();

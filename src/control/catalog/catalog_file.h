@@ -1,7 +1,7 @@
 // The table catalog in the data directory. See docs/formats/tables.md.
 //
-// Each of two regions holds a snapshot and the batches since. When the current one is full, a new
-// snapshot replaces the other, so a torn write leaves the previous catalog. Both regions have disk
+// Each region holds a snapshot and the batches since. When the current one is full, a new
+// snapshot replaces another, so a torn write leaves the previous catalog. The regions have disk
 // space in advance, so a table can be dropped on a full file system.
 #pragma once
 

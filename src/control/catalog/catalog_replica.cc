@@ -15,6 +15,14 @@ using protocol::CatalogStamp;
 constexpr size_t kMaxRetainedBatchCount = 32;
 constexpr Duration kSaveRetryDelay = std::chrono::milliseconds(500);
 
+// Skipping a command would leave a wrong catalog with the right stamp, which nothing would repair.
+bool CheckBatch(const CatalogBatch& batch) {
+  if (protocol::IsBatchDecodable(batch)) return true;
+  spdlog::error("version {} of the table catalog has a command that this release cannot decode",
+                batch.result.version);
+  return false;
+}
+
 }  // namespace
 
 CatalogReplica::CatalogReplica(io::EventLoop& loop, io::FileSystem& file_system, Listener& listener)
@@ -32,6 +40,7 @@ void CatalogReplica::FinishLoad(std::optional<CatalogFile::Contents> contents) {
     catalog_ = *std::move(catalog);
     stamp_ = contents->snapshot.stamp;
     for (const CatalogBatch& batch : contents->batches) {
+      if (!CheckBatch(batch)) break;
       protocol::ExecuteBatch(batch, catalog_, [](uint64_t, const protocol::CommandResult&) {});
       stamp_ = batch.result;
     }
@@ -59,7 +68,8 @@ void CatalogReplica::DiscardForeignCatalog() {
 void CatalogReplica::SetHead(const protocol::CatalogHead& head) {
   head_stamp_ = head.GetStamp();
   if (!head.batch.commands.empty() &&
-      (known_batches_.empty() || known_batches_.back().result != head.batch.result)) {
+      (known_batches_.empty() || known_batches_.back().result != head.batch.result) &&
+      CheckBatch(head.batch)) {
     if (known_batches_.size() == kMaxRetainedBatchCount) known_batches_.pop_front();
     known_batches_.push_back(head.batch);
   }

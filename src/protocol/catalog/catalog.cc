@@ -157,6 +157,10 @@ void Catalog::SetMaxDeleteRate(TableId table_id, uint64_t max_delete_rate) {
   EditTable(table_id).max_delete_rate = max_delete_rate;
 }
 
+void Catalog::SetAttributes(TableId table_id, std::string attributes) {
+  EditTable(table_id).attributes = std::move(attributes);
+}
+
 void Catalog::AddPublication(std::vector<VersionChange> changes) {
   state_.publications.push_back({std::move(changes), state_.version});
   state_.revocation_version = state_.version;

@@ -61,6 +61,7 @@ class Catalog {
   void MarkTableDropped(TableId table_id, uint64_t deleted_row_count);
   void RemoveTable(TableId table_id);
   void SetMaxDeleteRate(TableId table_id, uint64_t max_delete_rate);
+  void SetAttributes(TableId table_id, std::string attributes);
 
   // In order of `freeze_version`.
   const std::vector<PendingPublication>& GetPendingPublications() const {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/checksum.h"
 #include "base/instrumentation.h"
 #include "protocol/catalog/job_rules.h"
@@ -161,6 +162,13 @@ CommandResult ExecuteCommand(const IdentifiedCommand& attempt, Catalog& catalog)
       CheckCallerState(attempt.command, attempt.identity, catalog);
   CommandResult result = AddCatalogVersion(
       refusal ? *std::move(refusal) : ExecuteCommand(attempt.command, catalog), catalog);
+  // A repeated drop of all versions tells the later ones by it. A bare command of 0.4.0 sets none.
+  if (const auto* const command = std::get_if<DropVersion>(&attempt.command)) {
+    const TableRecord* const table = catalog.FindTable(command->drop.table_id);
+    if (table != nullptr && table->drop_version == catalog.GetVersion()) {
+      catalog.SetAttributes(table->id, std::to_string(catalog.GetLastTableId()));
+    }
+  }
   if (result.reply.status == CatalogStatus::kOk ||
       !SLOTKV_PLANTED_BUG("refused_command_is_executed_again")) {
     catalog.GetRequests().AddResult(attempt.identity.request_id, result);
@@ -206,13 +214,19 @@ CatalogBatch MakeBatch(CatalogStamp base, CatalogVersion previous_version,
   return {base, result, std::move(commands)};
 }
 
+bool IsBatchDecodable(const CatalogBatch& batch) {
+  return std::ranges::all_of(batch.commands, [](const std::string& bytes) {
+    return DecodeRecord<LoggedCommand>(bytes).has_value();
+  });
+}
+
 void ExecuteBatch(const CatalogBatch& batch, Catalog& catalog,
                   absl::FunctionRef<void(uint64_t, CommandResult)> on_result) {
   CatalogVersion version = batch.result.version - batch.commands.size();
   for (const std::string& bytes : batch.commands) {
     catalog.SetVersion(++version);
     const std::optional<LoggedCommand> logged = DecodeRecord<LoggedCommand>(bytes);
-    if (!logged) continue;
+    SLOTKV_CHECK(logged.has_value(), "command {} of the catalog is malformed", version);
     if (const auto* const attempt = std::get_if<IdentifiedCommand>(&logged->command)) {
       on_result(attempt->identity.request_id, ExecuteCommand(*attempt, catalog));
       continue;

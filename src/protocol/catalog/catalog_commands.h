@@ -78,8 +78,11 @@ struct LoggedCommand {
 CatalogBatch MakeBatch(CatalogStamp base, CatalogVersion previous_version,
                        std::vector<std::string> commands);
 
+// Returns false if `batch` has a command that this release does not know.
+bool IsBatchDecodable(const CatalogBatch& batch);
+
 // Executes the commands of `batch`, and calls `on_result` with the request ID, or zero, and the
-// result of each. Requires: `catalog` is `batch.base`.
+// result of each. Requires: `catalog` is `batch.base`, and IsBatchDecodable().
 void ExecuteBatch(const CatalogBatch& batch, Catalog& catalog,
                   absl::FunctionRef<void(uint64_t, CommandResult)> on_result);
 

@@ -105,6 +105,16 @@ TEST_F(TableCatalogTest, RefusalAfterAnExpiredResultIsAnUnknownOutcome) {
   EXPECT_EQ(GetFailureStatus([&] { CreateTable(*client_, schema_); }), Status::kUnknownOutcome);
 }
 
+TEST_F(TableCatalogTest, DropOfAllVersionsContinuesUnlessOneIsNewer) {
+  const TableId version_id = CreateVersion(*client_, schema_).GetInfo().table_id;
+  CreateTable(*client_, schema_);  // As after a restore, it has a higher ID and no switch.
+  ChangeCatalog(*client_, protocol::DropVersion{{version_id}});
+  const Table newer_version = CreateVersion(*client_, schema_);
+  EXPECT_THROW(DropTable(*client_, "items", {.drops_all_versions = true}), TableError);
+  DropVersion(*client_, newer_version);
+  EXPECT_EQ(DropTable(*client_, "items", {.drops_all_versions = true}).size(), 2);
+}
+
 TEST_F(TableCatalogTest, DropIsPlannedAgainIfTheVersionsChange) {
   const Table table = CreateTable(*client_, schema_);
   const TableId version_id = CreateVersion(*client_, schema_).GetInfo().table_id;

@@ -26,7 +26,9 @@ class CatalogReplicaTest : public testing::Test, public CatalogReplica::Listener
   }
 
   void AdvanceHead(protocol::ClientCommand command) {
-    const std::string bytes = EncodeRecord(protocol::LoggedCommand{0, std::move(command)});
+    const protocol::CatalogVersion version = expected_.GetVersion();
+    const std::string bytes = EncodeRecord(protocol::LoggedCommand{
+        0, protocol::IdentifiedCommand{{version + 1, version}, std::move(command)}});
     head_.batch = protocol::MakeBatch(head_.GetStamp(), head_.GetStamp().version, {bytes});
     protocol::ExecuteBatch(head_.batch, expected_, [](uint64_t, const protocol::CommandResult&) {});
   }
@@ -94,6 +96,42 @@ TEST_F(CatalogReplicaTest, NeedsASnapshotAfterAMissedBatch) {
   RemoveBatchFromHead();
   LosePowerAndRestart();
   EXPECT_EQ(replica_->GetCatalog(), expected_);
+}
+
+TEST_F(CatalogReplicaTest, DoesNotSkipAnUnknownCommand) {
+  head_.batch = protocol::MakeBatch({}, 0, {"unknown"});
+  replica_->SetHead(head_);
+  EXPECT_FALSE(replica_->IsCurrent());
+}
+
+TEST_F(CatalogReplicaTest, StoresTheMostTablesWithTheLargestRecords) {
+  // The snapshots outgrow the first region, and then fit into it again.
+  for (const size_t table_count : {size_t{1}, protocol::kMaxTableCount, protocol::kMaxTableCount,
+                                   protocol::kMaxTableCount, size_t{1}, size_t{1}}) {
+    const protocol::CatalogStamp stamp{head_.GetStamp().version + 1, 1};
+    expected_ = {};
+    expected_.SetVersion(stamp.version);
+    protocol::TableRecord table{
+        .id = protocol::kMaxTableId - table_count,
+        .definition = {.name = std::string(protocol::kMaxTableNameBytes, 'x'),
+                       .dimension = 100'000,
+                       .initializer = {.scale = -1, .seed = UINT64_MAX},
+                       .optimizer = {.epsilon = -1, .initial_accumulator = -1},
+                       .time_to_live_ms = UINT64_MAX},
+        .drop_version = UINT32_MAX,
+        .max_delete_rate = UINT64_MAX,
+        .deleted_row_count = UINT32_MAX,
+        .switch_version = UINT32_MAX,
+        .creation_id = UINT64_MAX,
+        .attributes = std::to_string(protocol::kMaxTableId)};
+    for (; table.id < protocol::kMaxTableId; ++table.id) expected_.AddTable(table);
+    head_.batch = {stamp, stamp};
+    replica_->SetHead(head_);
+    ASSERT_TRUE(replica_->InstallSnapshot(stamp, expected_.Encode()));
+    ASSERT_TRUE(StoreHead());
+    LosePowerAndRestart();
+    ASSERT_TRUE(replica_->GetCatalog() == expected_);
+  }
 }
 
 TEST_F(CatalogReplicaTest, StoresDropsOnAFullFileSystem) {
