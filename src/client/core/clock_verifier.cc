@@ -11,6 +11,10 @@ namespace {
 // Each call lowers the delay allowance by this fraction, and a late witness doubles it. So about
 // 0.3% of the calls are repeated, unless the allowance is at its minimum.
 constexpr int kAllowanceDecayDivisor = 512;
+// No node uses an older anchor of a busy connection.
+constexpr Duration kSufficientAnchorAge = std::chrono::seconds(2);
+// Connections that were opened for one call have their first samples within this time.
+constexpr Duration kAnchorTimeTolerance = std::chrono::milliseconds(100);
 
 auto ListItemIndexes(const Call& call) {
   return std::views::iota(ItemIndex{0}, static_cast<ItemIndex>(call.GetItemCount()));
@@ -53,7 +57,10 @@ void ClockVerifier::BeginCheck(Call& call, Instant now) {
     AddPrediction(*link, now);
   }
   const size_t asked_count = predictions_.size();
-  if (!IsQuorum(call, nodes) && !AddWitnesses(call, nodes, now)) return;
+  if (!IsQuorum(call, nodes)) {
+    if (!AddWitnesses(call, nodes, now)) return;
+    ProbeIdleReplicas(call, nodes, now);
+  }
   ClockCheck& check = call.clock_check;
   const auto added_witnesses = std::span(predictions_).subspan(asked_count);
   if (added_witnesses.empty()) {
@@ -99,9 +106,12 @@ bool ClockVerifier::ContinueCheck(Call& call, Instant now) {
     if (!ProvesClaim(call, claim)) continue;
     SLOTKV_PROBE("client.clock_claim_weakened");
     if (!SLOTKV_PLANTED_BUG("weaken_claim_of_earlier_results")) RevokeUnverifiedResults(call);
+    if (claim.min_anchor_time == check.claim->min_anchor_time) {
+      delay_allowance_ =
+          std::clamp(2 * check.delay_allowance, delay_allowance_, kMaxDelayAllowance);
+    }
     claim.max_start_time += check.delay_allowance;
     check.claim = claim;
-    delay_allowance_ = std::clamp(2 * check.delay_allowance, delay_allowance_, kMaxDelayAllowance);
     return true;
   }
 
@@ -243,6 +253,19 @@ bool ClockVerifier::AddWitnesses(Call& call, NodeSet& nodes, Instant now) {
   return has_pair;
 }
 
+void ClockVerifier::ProbeIdleReplicas(Call& call, NodeSet nodes, Instant now) const {
+  for (const ItemIndex index : ListItemIndexes(call)) {
+    for (const NodeId node : GetReplicas(call.GetSlot(index))) {
+      NodeLink* const link = cluster_.FindLink(node);
+      if (HasClockSample(link) && !nodes.Contains(node) && link->GetClock().IsSilenceNear(now) &&
+          !link->IsSilentSince(Instant::max())) {
+        nodes.Insert(node);
+        QueueProbe(call, *link);
+      }
+    }
+  }
+}
+
 void ClockVerifier::AddPrediction(const NodeLink& link, Instant now) {
   predictions_.push_back({link.GetNode(), link.GetClock().PredictBound(now, offset_)});
 }
@@ -259,18 +282,44 @@ StartBound ClockVerifier::ChooseClaim(const Call& call, Instant now) {
   auto middle = predictions_.begin();
   if (predictions_.size() >= 3 * kQuorumSize) {
     middle += std::min<ptrdiff_t>(std::ssize(predictions_) / 2, 3 * kQuorumSize);
-    std::ranges::nth_element(predictions_, middle, {}, [](const Evidence& prediction) {
-      return prediction.bound.max_start_time;
+    // A node that was silent recently would exclude the anchors of all others.
+    const Instant recent_time = now + offset_ - NodeClock::kMaxSilence;
+    std::ranges::nth_element(predictions_, middle, {}, [&](const Evidence& prediction) {
+      return std::pair(std::max(prediction.bound.min_anchor_time, recent_time),
+                       prediction.bound.max_start_time);
     });
     for (const Evidence& prediction : std::span(predictions_.begin(), middle)) {
       claim.WeakenTo(prediction.bound);
     }
     if (IsQuorum(call, SelectWitnesses(predictions_, claim))) return claim;
   }
+  // A node that was silent recently would exclude the anchors that a leaderless read of another
+  // item needs. If an item needs that node as its witness, it is repeated under a weaker claim.
+  const Instant max_anchor_time = FindMaxAnchorTime(call, now);
   for (const Evidence& prediction : std::span(middle, predictions_.end())) {
-    claim.WeakenTo(prediction.bound);
+    if (prediction.bound.min_anchor_time <= max_anchor_time) claim.WeakenTo(prediction.bound);
   }
   return claim;
+}
+
+Instant ClockVerifier::FindMaxAnchorTime(const Call& call, Instant now) const {
+  const Instant sufficient_time = now + offset_ - kSufficientAnchorAge;
+  if (std::ranges::all_of(predictions_, [&](const Evidence& prediction) {
+        return prediction.bound.min_anchor_time <= sufficient_time;
+      })) {
+    return sufficient_time;
+  }
+  Instant oldest_time = now + offset_;
+  for (const ItemIndex index : ListItemIndexes(call)) {
+    if (!call.IsUnfinished(index)) continue;
+    for (const auto& [node, bound] : predictions_) {
+      if (node != call.GetAwaitedNodes(index).front() &&
+          std::ranges::count(GetReplicas(call.GetSlot(index)), node) > 0) {
+        oldest_time = std::min(oldest_time, bound.min_anchor_time);
+      }
+    }
+  }
+  return std::max(sufficient_time, oldest_time + kAnchorTimeTolerance);
 }
 
 void ClockVerifier::AdvanceSendClock(const StartBound& claim, Instant now) {

@@ -84,10 +84,15 @@ class ClockVerifier {
   bool AsksOnlyLeaders(const Call& call) const;
   // Adds the replicas to be probed to `nodes`. Returns false if no item can get a witness.
   bool AddWitnesses(Call& call, NodeSet& nodes, Instant now);
+  // Probes the replicas besides `nodes` that would soon count as silent. A leaderless read needs
+  // both followers, also one that is ranked too low to be chosen as a witness.
+  void ProbeIdleReplicas(Call& call, NodeSet nodes, Instant now) const;
   void AddPrediction(const NodeLink& link, Instant now);
   void QueueProbe(Call& call, NodeLink& link) const;
   // Returns a claim that enough of `predictions_` imply.
   StartBound ChooseClaim(const Call& call, Instant now);
+  // Returns the highest `min_anchor_time` of the predictions that the claim is to allow for.
+  Instant FindMaxAnchorTime(const Call& call, Instant now) const;
   // Moves time that may have been lost earlier from the claims into the send clock, where it
   // affects only the anchors before `now`.
   void AdvanceSendClock(const StartBound& claim, Instant now);

@@ -7,15 +7,19 @@
 namespace slotkv::client {
 
 void NodeClock::CheckRate(Instant node_time, Instant send_time) {
-  if (send_time < sample_time_ || node_time >= ComputeMinNodeTime(send_time)) return;
-  DiscardSamples();
-  has_lagged_ = true;
+  if (send_time < sample_time_) return;
+  if (node_time < ComputeMinNodeTime(send_time)) {
+    DiscardSamples();
+    has_lagged_ = true;
+  } else if (!IsAfterSilence(send_time)) {
+    checked_time_ = std::max(checked_time_, send_time);
+  }
 }
 
 void NodeClock::RecordSample(Instant node_time, Instant now, Duration offset) {
   next_sample_time_ = node_time + kMinSampleInterval;
   // After a long gap, a new first sample excludes fewer anchors than the drift margin would.
-  if (!HasSample() || node_time > node_time_ + protocol::kMaxAnchorAge) {
+  if (!HasSample() || IsAfterSilence(now) || node_time > node_time_ + protocol::kMaxAnchorAge) {
     first_sample_time_ =
         SLOTKV_PLANTED_BUG("witness_covers_earlier_anchors") ? Instant() : now + offset;
     min_lead_ = Duration::max();
@@ -25,7 +29,11 @@ void NodeClock::RecordSample(Instant node_time, Instant now, Duration offset) {
     return;  // The reply was delayed, so the previous sample gives the better bound.
   }
   node_time_ = node_time;
-  sample_time_ = now;
+  sample_time_ = checked_time_ = now;
+}
+
+bool NodeClock::IsAfterSilence(Instant time) const {
+  return time > checked_time_ + kMaxSilence && !SLOTKV_PLANTED_BUG("trust_silent_witness");
 }
 
 // The full drift margin over the gaps between a fleet node's replies would exceed the age up to

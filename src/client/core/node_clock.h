@@ -33,8 +33,14 @@ class NodeClock {
   // Replies within this interval of a sample improve no bound enough to pay for a clock read.
   static constexpr Duration kMinSampleInterval = std::chrono::milliseconds(1);
 
+  // If the node's clock stops between two replies, an equal pause of the client's hides both. So
+  // the samples count only for this long after the node has last shown that its clock runs.
+  static constexpr Duration kMaxSilence = std::chrono::milliseconds(500);
+
   bool HasSample() const { return first_sample_time_ != Instant::max(); }
   void DiscardSamples() { *this = {}; }
+  // Returns whether over half of kMaxSilence has passed.
+  bool IsSilenceNear(Instant now) const { return now > checked_time_ + kMaxSilence / 2; }
   bool ShouldSample(Instant node_time) const {
     return !HasSample() || node_time >= next_sample_time_;
   }
@@ -47,7 +53,9 @@ class NodeClock {
   // Returns what `node_time` proves about a call that began before it was read, at `start_time` and
   // with `offset`, unless the node's clock has lost time too. Requires: HasSample().
   StartBound ComputeBound(Instant node_time, Instant start_time, Duration offset) const {
-    return {first_sample_time_, node_time - ComputeMinLead(start_time, offset)};
+    // After a silence, the bound covers no earlier request.
+    return {IsAfterSilence(start_time) ? start_time + offset : first_sample_time_,
+            node_time - ComputeMinLead(start_time, offset)};
   }
   // Returns the likely result of ComputeBound() for a request that reaches the node at `now`.
   StartBound PredictBound(Instant now, Duration offset) const {
@@ -59,6 +67,7 @@ class NodeClock {
   }
 
  private:
+  bool IsAfterSilence(Instant time) const;
   Instant ComputeMinNodeTime(Instant time) const;
   Instant PredictNodeTime(Instant time) const;
   // Returns a lower bound on the node's clock minus the send clock, from the first sample to
@@ -68,6 +77,7 @@ class NodeClock {
   Instant first_sample_time_ = Instant::max();  // On the send clock.
   Instant node_time_;  // The node's clock had reached it at `sample_time_`.
   Instant sample_time_;
+  Instant checked_time_;                 // The node's clock has kept up with the sample until then.
   Duration min_lead_ = Duration::max();  // ComputeMinLead() at `sample_time_`.
   Instant next_sample_time_;             // On the node's clock.
   bool has_lagged_ = false;              // CheckRate() has failed on this connection.

@@ -1,5 +1,7 @@
 #include "replication/lease/read_time.h"
 
+#include <span>
+
 #include "base/instrumentation.h"
 
 namespace slotkv::replication {
@@ -22,8 +24,7 @@ ReadTime ClientClock::ConvertSendTime(uint64_t send_time_ns, const protocol::Clo
   time.min_append_time = append_anchors_.ConvertRequest(request, claim, kFollowerCommitDelay)
                              .GetMinRequestTime(kUsableFollowerCommitDelay);
   time.min_leader_support_time =
-      window_anchors_.ConvertRequest(request, claim, kUsableLeaderlessWindow)
-          .GetMinRequestTime(kUsableLeaderlessWindow);
+      window_anchors_.ConvertRequest(request, claim).GetMinRequestTime(kUsableLeaderlessWindow);
   if (SLOTKV_PLANTED_BUG("entry_age_by_node_clock")) {
     time.min_append_time = node_time.min_append_time;
   }
@@ -41,19 +42,47 @@ ReadTime ClientClock::AnchorPair::ConvertRequest(Anchor request, const protocol:
     next_anchor_ = request;
   }
   for (const Anchor& anchor : {anchor_, *next_anchor_}) {
-    // A `send_time_ns` before the anchor's wraps around.
-    const uint64_t age_ns = request.send_time_ns - anchor.send_time_ns;
-    if (age_ns >= std::min(claim.max_anchor_age_ns, kMaxAnchorAgeNs)) continue;
-    const uint64_t lost_time_ns =
-        SLOTKV_PLANTED_BUG("ignore_lost_time") ? 0 : claim.max_lost_time_ns;
-    if (lost_time_ns > kMaxAnchorAgeNs) return ReadTime::WithoutClock(arrival_time);
-    const Instant max_start_time =
-        anchor.arrival_time + AddDriftMargin(Duration(age_ns + lost_time_ns));
-    return {arrival_time, anchor.arrival_time, std::max(max_start_time, arrival_time)};
+    if (IsAnchorCovered(anchor, request, claim)) return ConvertByAnchor(anchor, request, claim);
   }
   // The client's next claims will exclude both anchors too.
   if (claim.max_anchor_age_ns > 0) next_anchor_ = request;
   return ReadTime::WithoutClock(arrival_time);
+}
+
+ReadTime ClientClock::AnchorSeries::ConvertRequest(Anchor request,
+                                                   const protocol::ClockClaim& claim) {
+  if (count_ == 0 || request.arrival_time >= anchors_.front().arrival_time + kInterval) {
+    std::shift_right(anchors_.begin(), anchors_.end(), 1);
+    anchors_.front() = request;
+    count_ = std::min(count_ + 1, kAnchorCount);
+  }
+  // An anchor that is older than the window only adds to the drift margin.
+  const Anchor* choice = nullptr;
+  for (const Anchor& anchor : std::span(anchors_).first(count_)) {
+    if (!IsAnchorCovered(anchor, request, claim)) break;
+    choice = &anchor;
+    if (anchor.arrival_time + kUsableLeaderlessWindow <= request.arrival_time) break;
+  }
+  return choice != nullptr ? ConvertByAnchor(*choice, request, claim)
+                           : ReadTime::WithoutClock(request.arrival_time);
+}
+
+bool ClientClock::IsAnchorCovered(Anchor anchor, Anchor request,
+                                  const protocol::ClockClaim& claim) {
+  // A `send_time_ns` before the anchor's wraps around.
+  return request.send_time_ns - anchor.send_time_ns <
+         std::min(claim.max_anchor_age_ns, kMaxAnchorAgeNs);
+}
+
+ReadTime ClientClock::ConvertByAnchor(Anchor anchor, Anchor request,
+                                      const protocol::ClockClaim& claim) {
+  const uint64_t age_ns = request.send_time_ns - anchor.send_time_ns;
+  const uint64_t lost_time_ns = SLOTKV_PLANTED_BUG("ignore_lost_time") ? 0 : claim.max_lost_time_ns;
+  if (lost_time_ns > kMaxAnchorAgeNs) return ReadTime::WithoutClock(request.arrival_time);
+  const Instant max_start_time =
+      anchor.arrival_time + AddDriftMargin(Duration(age_ns + lost_time_ns));
+  return {request.arrival_time, anchor.arrival_time,
+          std::max(max_start_time, request.arrival_time)};
 }
 
 }  // namespace slotkv::replication

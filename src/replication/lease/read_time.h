@@ -9,6 +9,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cstdint>
 #include <optional>
 
@@ -77,9 +78,27 @@ class ClientClock {
     std::optional<Anchor> next_anchor_;
   };
 
+  // A leaderless read needs an anchor from before the leader's failure, within whatever age its
+  // claim allows. Claims differ from call to call, so none of them replaces an anchor here.
+  class AnchorSeries {
+   public:
+    ReadTime ConvertRequest(Anchor request, const protocol::ClockClaim& claim);
+
+   private:
+    static constexpr size_t kAnchorCount = 12;
+    static constexpr Duration kInterval = kUsableLeaderlessWindow / (kAnchorCount - 2);
+
+    std::array<Anchor, kAnchorCount> anchors_;  // The newest is the first.
+    size_t count_ = 0;
+  };
+
+  static bool IsAnchorCovered(Anchor anchor, Anchor request, const protocol::ClockClaim& claim);
+  // Requires: IsAnchorCovered().
+  static ReadTime ConvertByAnchor(Anchor anchor, Anchor request, const protocol::ClockClaim& claim);
+
   AnchorPair lease_anchors_;
   AnchorPair append_anchors_;
-  AnchorPair window_anchors_;
+  AnchorSeries window_anchors_;
 };
 
 }  // namespace slotkv::replication

@@ -5,6 +5,8 @@
 #include <random>
 #include <vector>
 
+#include "base/instrumentation.h"
+
 namespace slotkv::client {
 namespace {
 
@@ -68,6 +70,36 @@ TEST(NodeClockTest, MarginDoesNotAccumulateWithoutAPause) {
   const StartBound bound = clock.ComputeBound(kNodeOrigin + 60s, kClientOrigin + 60s, {});
   EXPECT_EQ(bound.min_anchor_time, kClientOrigin);
   EXPECT_EQ(bound.max_start_time, kClientOrigin + 60s + 100us);
+}
+
+// The node's clock stops for 3 s, the client sends a request elsewhere, and its own clock stops for
+// 3 s. Both clocks then show the same time.
+TEST(NodeClockTest, SilentNodeVouchesForNoEarlierRequest) {
+  NodeClock clock;
+  clock.RecordSample(kNodeOrigin, kClientOrigin, {});
+  const Instant anchor_time = kClientOrigin + 4s;
+  {
+    const instrumentation::ScopedPlantedBug bug("trust_silent_witness");
+    EXPECT_LT(clock.PredictBound(anchor_time + 10ms, {}).min_anchor_time, anchor_time);
+  }
+  for (const Duration time : {4010ms, 4020ms}) {
+    clock.CheckRate(kNodeOrigin + time, kClientOrigin + time);
+    ASSERT_TRUE(clock.HasSample());
+    EXPECT_GE(clock.ComputeBound(kNodeOrigin + time, kClientOrigin + time, {}).min_anchor_time,
+              anchor_time);
+    clock.RecordSample(kNodeOrigin + time, kClientOrigin + time, {});
+  }
+  EXPECT_EQ(clock.PredictBound(kClientOrigin + 4030ms, {}).min_anchor_time, kClientOrigin + 4010ms);
+}
+
+TEST(NodeClockTest, DelayedRepliesAreNoSilence) {
+  NodeClock clock;
+  clock.RecordSample(kNodeOrigin, kClientOrigin, {});
+  for (Duration time = 100ms; time <= 1s; time += 100ms) {
+    clock.CheckRate(kNodeOrigin + time, kClientOrigin + time);
+    clock.RecordSample(kNodeOrigin + time, kClientOrigin + time + 50ms, {});
+  }
+  EXPECT_EQ(clock.PredictBound(kClientOrigin + 1100ms, {}).min_anchor_time, kClientOrigin);
 }
 
 TEST(NodeClockTest, SlowClockLosesItsSamplesOnceAndAPausedOneAlways) {

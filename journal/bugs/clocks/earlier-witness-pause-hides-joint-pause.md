@@ -1,0 +1,28 @@
+# An earlier pause of a witness hid a joint pause of the client and the leader
+
+**Found by** an independent model tester of replication, with real processes in `client_clock` mode.
+
+**How it showed.** The host of a follower paused for 3 s with stopped clocks, and the node rejoined. Later, the host of the leader and the client paused for 3.05 s, and the key was overwritten.
+1 to 4 of 8 clients then returned the old value. No second replica had stopped *with* the client, so the documented assumption held.
+
+**Cause.** The client extrapolated a witness's last sample for up to 10 s. It notices a witness's pause only from a reply that arrives before its own clock stops too. Afterwards the two losses cancel.
+
+**Fix.** A witness vouches only for the time since it was last silent for 500 ms (`NodeClock::kMaxSilence`). A reply whose time passes the rate check ends a silence at its request's send time, even if it is too delayed to become the sample.
+If every witness of a call was silent, the claim names no anchor, and the node confirms the read.
+
+**A fix that caused a bug.** A call has one claim, which at first allowed for every witness. In 2 of 556 seeds of leader outages, the silent witness of one key then took the anchors from another key, whose leader had failed.
+I first blamed the failed leader's own silence, wrongly. The claim now follows the key with the best witness, and a key without one is repeated under a weaker claim.
+Three other seeds had a follower that was ranked too low to be probed, and so fell silent. A small call now also probes each replica that has not answered for 250 ms.
+A node also kept only two anchors for leaderless reads, 1.8 s apart, and a weak claim replaced the newer one. It now keeps twelve, which no claim replaces.
+
+| Rejected | Why |
+|---|---|
+| Count each silence as lost time | The client moves lost time into its send clock, which ages the anchors of all its connections. |
+| Let the witness report the pauses that its peers have proved | It learns of them late, or never if it is cut off. |
+| A limit of 250 ms | Tried first. A caller with 100 batches per second on 200 nodes then sent some without a claim. |
+
+**What remains.** Two pauses within 500 ms of the client's clock count as simultaneous, and can hide that much. No smaller limit is free: between two replies, the client cannot tell a witness that stopped earlier from one that stopped with it.
+
+**Cost.** A client that hears from a witness less often than every 500 ms gets confirmations, which take one more round trip, and has no leaderless reads. A small batch with such a witness for only some keys repeats those.
+
+**Tests.** `NodeClockTest.SilentNodeVouchesForNoEarlierRequest` and `DelayedRepliesAreNoSilence`.
