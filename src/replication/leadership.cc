@@ -34,6 +34,13 @@ void Leadership::StartEpoch(const storage::SlotLogState& log) {
   for (Progress& progress : followers_) progress.StartStreaming(log.committed.sequence + 1);
 }
 
+bool Leadership::HaveFollowersStartedEpoch() const {
+  const size_t durable_count = std::ranges::count_if(followers_, [this](const Progress& progress) {
+    return progress.IsVoter() && progress.GetDurableSequence() >= GetEpochStartSequence();
+  });
+  return durable_count + 1 >= voter_count_;
+}
+
 void Leadership::RetainFollowers(std::span<const Member> members) {
   const auto removed =
       std::remove_if(followers_.begin(), followers_.end(), [&](const Progress& progress) {

@@ -70,7 +70,7 @@ class Leadership {
   enum class Phase : uint8_t {
     kSealing,
     kFetching,
-    kStartingEpoch,  // The epoch's first entry is not yet durable on every voter.
+    kStartingEpoch,  // The entries that start the epoch are not yet durable on every voter.
     kAwaitingActivation,
     kServingProvisionally,  // Under the joint quorum. A timely activation skips this phase.
     kServing,
@@ -93,7 +93,10 @@ class Leadership {
   Adoption* GetAdoption() const { return adoption_.get(); }  // Null once IsReplicating().
   // Both require IsReplicating().
   LogPosition GetAdoptedPosition() const { return adopted_; }
-  Sequence GetEpochStartSequence() const { return adopted_.sequence + 1; }
+  // Of the last entry that starts the epoch. Only a ClockLead needs more than one.
+  Sequence GetEpochStartSequence() const { return adopted_.sequence + start_entry_count; }
+  // Returns whether those entries are durable on every other voter.
+  bool HaveFollowersStartedEpoch() const;
 
   void StartFetch(const Adoption::Answer& source);
   void RepeatSeal();
@@ -147,6 +150,8 @@ class Leadership {
   UncommittedKeys uncommitted_keys;
   std::unique_ptr<JointQuorum> joint_quorum;  // Null unless the activation is late.
   uint8_t activation_tick_count = 0;          // In kAwaitingActivation, up to the timeout.
+  uint32_t start_entry_count = 1;
+  Duration clock_lead{};  // In kStartingEpoch, what the slot's clock has yet to advance by.
 };
 
 }  // namespace slotkv::replication

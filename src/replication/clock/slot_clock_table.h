@@ -8,7 +8,8 @@
 //   paused.
 // - After its anchor, a clock advances only by time that has provably passed: on this node's
 //   monotonic clock, in a pause that began after the anchor, or on the sender's monotonic clock.
-// - A clock adopts a higher reading only from a replica whose log has all of its stamped entries.
+// - A clock adopts a higher reading only from a replica whose log has all of its stamped entries,
+//   or once every voter has overwritten the other puts with later expiry times (ClockLead).
 #pragma once
 
 #include <optional>

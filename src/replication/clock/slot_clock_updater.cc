@@ -18,6 +18,9 @@ constexpr Duration kCheckpointInterval = 10s;
 // A clock that is this close to the Unix time is not set again, which would need a write.
 constexpr Duration kAlignmentTolerance = 5ms;
 
+// A smaller lead is within the error of a restart, and is not worth writing a key again.
+constexpr Duration kMinPostponement = 150ms;
+
 Duration ConvertToSlotTime(uint64_t unix_time_ms) {
   return std::chrono::milliseconds(
       std::clamp<uint64_t>(unix_time_ms, 1s / 1ms, kMaxSlotTime / 1ms));
@@ -43,6 +46,38 @@ SlotTimeStamp GetMedianUnixTime(const Adoption& adoption, SlotTimeStamp own) {
   std::ranges::sort(times);
   if (!times.empty()) own.slot_time = times[(times.size() - 1) / 2];
   return own;
+}
+
+// Returns whether the log of `replica` continues one that ends at `position`, and has committed
+// nothing after it.
+bool IsUncommittedAfter(const Replica& replica, LogPosition position) {
+  const storage::SlotLogState log = replica.GetLogState();
+  if (position.sequence <= log.committed.sequence) return position == log.committed;
+  return position.sequence <= log.last.sequence &&
+         replica.GetUncommittedEpoch(position.sequence) == position.epoch;
+}
+
+// Returns ClockLead::postponed_puts for the uncommitted entries after `sequence`.
+std::vector<std::string> PostponePuts(const Replica& replica, Sequence sequence, Duration lead) {
+  absl::btree_map<std::string_view, protocol::Mutation> last_mutations;
+  while (sequence < replica.GetLogState().last.sequence) {
+    ByteReader reader(replica.partition.GetUncommittedEntry(replica.slot, ++sequence).mutations);
+    while (!reader.IsAtEnd()) {
+      const protocol::Mutation mutation = protocol::ReadMutation(reader);
+      last_mutations[mutation.key] = mutation;
+    }
+  }
+  const uint64_t lead_ms = std::chrono::ceil<std::chrono::milliseconds>(lead).count();
+  std::vector<std::string> puts;
+  for (auto [key, mutation] : last_mutations) {
+    if (!mutation.HasExpiry()) continue;
+    if (!SLOTKV_PLANTED_BUG("advance_clock_without_postponing")) {
+      mutation.expiry_time_ms =
+          std::min(mutation.expiry_time_ms + lead_ms, 2 * protocol::kMaxExpiryMs);
+    }
+    protocol::AppendMutation(puts.emplace_back(), mutation);
+  }
+  return puts;
 }
 
 }  // namespace
@@ -82,9 +117,12 @@ SlotTimeStamp SlotClockUpdater::PrepareClock(const Replica& replica, Instant now
   return aligned;
 }
 
-void SlotClockUpdater::AdoptClock(const Replica& replica) {
+ClockLead SlotClockUpdater::AdoptClock(const Replica& replica) {
   const LogPosition last = replica.GetLogState().last;
-  if (!HasExpiryTime(replica)) return core_.clocks.AnchorClock(replica.slot, last.sequence, {});
+  if (!HasExpiryTime(replica)) {
+    core_.clocks.AnchorClock(replica.slot, last.sequence, {});
+    return {};
+  }
   const Adoption& adoption = *replica.GetLeadership()->GetAdoption();
   SlotTimeStamp stamp = core_.ReadSlotClock(replica.slot);
   // Records of storage formats 2 and 3 have Unix times and no clock.
@@ -95,6 +133,31 @@ void SlotClockUpdater::AdoptClock(const Replica& replica) {
     }
   }
   core_.clocks.AnchorClock(replica.slot, last.sequence, stamp);
+
+  // A voter that has the whole log and has not restarted has a clock that no reboot has set back.
+  if (std::ranges::any_of(adoption.answers, [&](const Adoption::Answer& answer) {
+        return answer.last >= last && adoption.active.HasVoter(answer.member);
+      })) {
+    return {};
+  }
+  Duration max_lead = kMinPostponement;
+  std::optional<Sequence> covered_sequence;
+  for (const Adoption::Answer& answer : adoption.answers) {
+    const Duration lead = answer.stamp.GetOffset() - stamp.GetOffset();
+    if (answer.stamp.IsSet() && answer.is_verified && lead > max_lead &&
+        IsUncommittedAfter(replica, answer.last)) {
+      max_lead = lead;
+      covered_sequence = answer.last.sequence;
+    }
+  }
+  if (!covered_sequence) return {};
+  return {max_lead, PostponePuts(replica, *covered_sequence, max_lead)};
+}
+
+void SlotClockUpdater::AdvanceClock(const Replica& replica, Duration lead) {
+  SlotTimeStamp stamp = core_.ReadSlotClock(replica.slot);
+  stamp.slot_time += lead;
+  core_.clocks.AnchorClock(replica.slot, replica.GetLogState().last.sequence, stamp);
 }
 
 void SlotClockUpdater::StampOwnEntry(const Replica& replica, Sequence sequence, Instant now) {

@@ -1,12 +1,21 @@
 #pragma once
 
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "replication/core_services.h"
 #include "replication/replica.h"
 
 namespace slotkv::replication {
+
+// By how much the clock of a replica with a shorter log is ahead of a pending leader's.
+struct ClockLead {
+  Duration duration{};
+  // Encoded mutations that overwrite each put that this replica lacks, with an expiry time that is
+  // later by `duration`. Once they are in the log, the higher clock expires no key early.
+  std::vector<std::string> postponed_puts;
+};
 
 // Keeps the clocks of one core's slots in step with their logs and their disks. See
 // slot_clock_table.h for the rules. Threads: that core.
@@ -23,7 +32,10 @@ class SlotClockUpdater {
   // first sets the clock to the Unix time.
   SlotTimeStamp PrepareClock(const Replica& replica, Instant now);
   // Sets the clock of a pending leader that holds the adopted log, from the answers to its seal.
-  void AdoptClock(const Replica& replica);
+  // Returns the lead of a clock that it cannot adopt yet, if a reboot may have set its own back.
+  ClockLead AdoptClock(const Replica& replica);
+  // Requires: every voter has stored the `postponed_puts` of that lead.
+  void AdvanceClock(const Replica& replica, Duration lead);
 
   // Each of these two precedes the change of the log that it describes. Only entries with
   // LogEntry::NeedsTimeStamp() need a call.

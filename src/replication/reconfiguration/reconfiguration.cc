@@ -306,6 +306,7 @@ bool Reconfigurator::TickReconfiguration(Replica& replica) {
   Leadership& leadership = *replica.GetLeadership();
   if (leadership.GetPhase() < Phase::kAwaitingActivation) {
     TickAdoption(replica);
+    AdvanceClockIfDurable(replica);
     return false;
   }
   core_.reports.AddReport(protocol::SlotReport::Type::kActivate, replica, core_.cluster.GetSelf());
@@ -407,10 +408,35 @@ void Reconfigurator::SendSeal(const Replica& replica, NodeId node, uint8_t flags
 
 void Reconfigurator::StartEpoch(Replica& replica) {
   Leadership& leadership = *replica.GetLeadership();
-  clock_updater_.AdoptClock(replica);
+  const ClockLead lead = clock_updater_.AdoptClock(replica);
   leadership.StartEpoch(replica.GetLogState());
   log_sender_.AppendAndSend(replica,
                             {.request = {.timestamp_ms = leadership.GetAdoptedPosition().epoch}},
+                            storage::Reservation::MakeUnchecked(), core_.host.GetTime());
+  for (const std::string& put : lead.postponed_puts) {
+    const storage::Reservation reservation =
+        replica.partition.ReserveSpace(replica.slot, put, storage::WriteOrigin::kLeader);
+    if (!reservation.IsGranted()) return;  // The lower clock only delays expiry.
+    SLOTKV_PROBE("replication.put_postponed");
+    ++leadership.start_entry_count;
+    log_sender_.AppendAndSend(replica, {.mutations = put}, reservation, core_.host.GetTime());
+  }
+  leadership.clock_lead = lead.duration;
+}
+
+// A stamp is read when its entry is sent. So a voter that lacked a postponed put would get the
+// higher clock with the put that it overwrites.
+void Reconfigurator::AdvanceClockIfDurable(Replica& replica) {
+  Leadership& leadership = *replica.GetLeadership();
+  if (leadership.clock_lead == Duration::zero() || !leadership.HaveFollowersStartedEpoch() ||
+      replica.GetLogState().durable_sequence < leadership.GetEpochStartSequence()) {
+    return;
+  }
+  SLOTKV_PROBE("replication.clock_lead_adopted");
+  clock_updater_.AdvanceClock(replica, std::exchange(leadership.clock_lead, {}));
+  ++leadership.start_entry_count;
+  // An entry without mutations carries a stamp, and names the epoch of its predecessor.
+  log_sender_.AppendAndSend(replica, {.request = {.timestamp_ms = replica.GetEpoch()}},
                             storage::Reservation::MakeUnchecked(), core_.host.GetTime());
 }
 

@@ -69,12 +69,9 @@ void Committer::RequestActivationIfDurable(Replica& replica) {
   if (replica.GetLogState().durable_sequence < start_sequence) {
     return core_.sweeps.AwaitDurability(replica);
   }
-  const size_t durable_count =
-      1 + std::ranges::count_if(leadership.GetFollowers(), [&](const Progress& progress) {
-        return progress.IsVoter() && progress.GetDurableSequence() >= start_sequence;
-      });
-  if (durable_count <
-      (SLOTKV_PLANTED_BUG("start_epoch_on_leader_only") ? 1 : leadership.GetVoterCount())) {
+  if (leadership.clock_lead != Duration::zero() ||
+      (!leadership.HaveFollowersStartedEpoch() &&
+       !SLOTKV_PLANTED_BUG("start_epoch_on_leader_only"))) {
     return;
   }
   leadership.AwaitActivation();

@@ -35,7 +35,8 @@ foreach(bug acknowledge_at_one_replica acknowledge_before_sync commit_in_pending
             seal_ignores_promise skip_provisional_lease_wait
             adopt_clock_of_shorter_log follow_wall_clock ignore_boot_id keep_stored_clock
             reset_clock_of_uncommitted_put slot_time_never_decreases stamp_with_later_reading
-            start_epoch_on_leader_only seal_without_recovery_source)
+            start_epoch_on_leader_only seal_without_recovery_source
+            advance_clock_without_postponing)
   add_test(NAME ReplicationScenariosCatch.${bug} COMMAND replication_test --gtest_brief=1)
   set_tests_properties(ReplicationScenariosCatch.${bug} PROPERTIES
                        ENVIRONMENT SLOTKV_PLANTED_BUG=${bug}

@@ -250,6 +250,68 @@ TEST_F(SlotTimeTest, RebootOfAllMachinesContinuesFromTheLastCheckpoint) {
   EXPECT_THAT(GetLagMs(1), IsBetween(5000, 7000));
 }
 
+class OneRebootTest : public SlotTimeTest, public testing::WithParamInterface<NodeId> {
+ protected:
+  // Only node 0 logs `write`, and only its machine reboots, for 25 s.
+  void RebootAfter(absl::FunctionRef<void()> write) {
+    WriteFirstExpiringKey();
+    ASSERT_EQ(Write(0, "k", "v1"), KeyStatus::kOk);
+    Isolate(0);
+    write();
+    RunFor(10ms);
+    const FakeDisk disk = GetPartition(0).GetDisk();
+    RunFor(25s);
+    for (const NodeId node : {1, 2}) Restart(node);
+    ChangeBootId();
+    Restart(0, disk);
+    Heal();
+    AddExpiringKeyToIndexes();
+    const NodeId leader = GetParam();
+    Propose({leader, static_cast<NodeId>((leader + 1) % 3), static_cast<NodeId>((leader + 2) % 3)});
+  }
+
+  uint64_t GetLastExpiryTimeMs(NodeId node) {
+    uint64_t time_ms = 0;
+    for (const auto& [sequence, entry] : GetPartition(node).GetDisk().entries) {
+      ByteReader reader(entry.mutations);
+      if (!reader.IsAtEnd()) time_ms = protocol::ReadMutation(reader).expiry_time_ms;
+    }
+    return time_ms;
+  }
+};
+
+TEST_P(OneRebootTest, PlainPutOfTheRebootedNodeDelaysNoExpiry) {
+  RebootAfter([&] { Submit(0, "k", "v2"); });
+  RunFor(2s);
+  ASSERT_TRUE(Activate());
+  RunFor(10ms);
+  for (const NodeId node : {0, 1, 2}) EXPECT_THAT(GetLagMs(node), IsBetween(0, 150));
+  EXPECT_EQ(GetPartition(GetParam()).GetDisk().contents.at("k"), "v2");
+}
+
+// The put may have been computed just before the restart, so it keeps its whole time to live.
+TEST_P(OneRebootTest, ExpiringPutOfTheRebootedNodeDelaysOnlyItsOwnExpiry) {
+  RebootAfter([&] { SubmitPut(60'000); });
+  RunFor(2s);
+  for (const NodeId node : {0, 1, 2}) {
+    EXPECT_THAT(GetLagMs(node), IsBetween(0, 150));
+    const uint64_t time_ms = GetSlotClocks(node).ReadClock(kTestSlot, GetTime()).GetTimeMs();
+    EXPECT_THAT(GetLastExpiryTimeMs(node) - time_ms, IsBetween(57'950, 58'100));
+  }
+  ASSERT_TRUE(Activate());
+  EXPECT_EQ(Write(GetParam(), "k", "v2"), KeyStatus::kOk);
+}
+
+TEST_P(OneRebootTest, ClockAwaitsThePostponedPutOnEveryVoter) {
+  RebootAfter([&] { SubmitPut(60'000); });
+  StallDisk(2);
+  RunFor(1s);
+  EXPECT_FALSE(Activate());
+  EXPECT_THAT(GetLagMs(GetParam()), IsBetween(25'000, 25'100));
+}
+
+INSTANTIATE_TEST_SUITE_P(Leaders, OneRebootTest, testing::Values(0, 1));
+
 // Under a sanitizer, this also shows that no stamp overflows a clock.
 TEST_F(SlotTimeTest, StreamEntryNeedsAWholeAndValidStamp) {
   std::mt19937_64 random(1);
