@@ -11,7 +11,8 @@ using protocol::NodeSet;
 using protocol::QuorumSet;
 using protocol::SlotMap;
 
-bool IsQuorum(const QuorumSet& set, const NodeSet& holders, const NodeSet& restarted_holders) {
+bool IsQuorum(const QuorumSet& set, const NodeSet& holders, const NodeSet& restarted_holders,
+              size_t bad_disk_count) {
   const size_t node_count = set.nodes.count();
   const NodeSet members = set.nodes & holders;
   // A process that has run since the last confirmed map remembers every later map that it stored.
@@ -19,9 +20,7 @@ bool IsQuorum(const QuorumSet& set, const NodeSet& holders, const NodeSet& resta
                                          ? members
                                          : members & ~(set.restarted_nodes | restarted_holders);
   if (2 * continuous_members.count() > node_count) return true;
-  // At most one replica of each slot has a bad disk. This many members share more than
-  // `bad_disk_count` nodes with any majority.
-  const size_t bad_disk_count = std::max<size_t>(1, node_count / kReplicaCount);
+  // This many members share more than `bad_disk_count` nodes with any majority, or all of it.
   return members.any() &&
          members.count() >= std::min(node_count, (node_count + 1) / 2 + bad_disk_count);
 }
@@ -71,7 +70,12 @@ NodeSet GetQuorumNodes(const SlotMap& map) {
 bool HasQuorum(const SlotMap& map, const NodeSet& holders, const NodeSet& restarted_holders) {
   const std::vector<QuorumSet> sets = GetQuorumSets(map);
   return std::ranges::all_of(sets, [&](const QuorumSet& set) {
-    return IsQuorum(set, holders, restarted_holders) ||
+    // At most one replica of each slot has a bad disk. A set that has shrunk can have all of those.
+    const size_t node_count = SLOTKV_PLANTED_BUG("count_bad_disks_per_set")
+                                  ? set.nodes.count()
+                                  : std::max(map.nodes.size(), set.nodes.count());
+    return IsQuorum(set, holders, restarted_holders,
+                    std::max<size_t>(1, node_count / kReplicaCount)) ||
            (&set != &sets.back() && SLOTKV_PLANTED_BUG("skip_replaced_quorum_set"));
   });
 }

@@ -141,12 +141,21 @@ class History {
     }
   }
 
-  // Returns whether a quorum set has shrunk so far that it has more bad disks than it tolerates.
-  bool HasTooManyBadDisks() const {
-    return std::ranges::any_of(maps_, [&](const MapRecord& record) {
-      const NodeSet nodes = GetQuorumSets(*record.map).back().nodes;
-      return (nodes & NodeSet(bad_disks_)).count() > std::max<size_t>(1, nodes.count() / 3);
-    });
+  // Returns whether a whole majority that has confirmed a map has lost its disks. The other nodes
+  // then need not have any trace of that map.
+  bool IsConfirmedMapErased() const {
+    for (size_t index = 1; index < maps_.size(); ++index) {
+      if (!IsConfirmed(index)) continue;
+      NodeSet holders;
+      for (const MapAck& ack : acks_) {
+        if (IsAncestor(index, ack.stored_map.commit_id)) holders.set(ack.origin.node);
+      }
+      for (const protocol::QuorumSet& set : GetQuorumSets(GetMap(index))) {
+        if (2 * (set.nodes & holders & NodeSet(bad_disks_)).count() > set.nodes.count())
+          return true;
+      }
+    }
+    return false;
   }
 
   // Returns whether two confirmed maps are on different branches, or the later lowers an epoch.
@@ -201,14 +210,14 @@ class History {
 
 struct SearchResult {
   void AddHistory(const History& history) {
-    if (history.HasTooManyBadDisks()) return;
     ++history_count;
-    rollback_count += history.HasRollback() ? 1 : 0;
+    if (history.HasRollback()) ++(history.IsConfirmedMapErased() ? erased_count : rollback_count);
     confirmed_count += history.GetConfirmedCount() - 1;
   }
 
   size_t history_count = 0;
   size_t rollback_count = 0;
+  size_t erased_count = 0;  // Of the rollbacks that no rule can prevent.
   size_t confirmed_count = 0;
 };
 
@@ -267,7 +276,8 @@ SearchResult DrawHistories(size_t history_count) {
 }
 
 void ExpectNoRollback(const SearchResult& result) {
-  fmt::print("{} histories, {} confirmed maps\n", result.history_count, result.confirmed_count);
+  fmt::print("{} histories, {} confirmed maps, {} rollbacks of erased maps\n", result.history_count,
+             result.confirmed_count, result.erased_count);
   EXPECT_EQ(result.rollback_count, 0);
   EXPECT_GT(result.confirmed_count, result.history_count / 2);
 }
@@ -316,6 +326,17 @@ TEST(MapQuorumTest, RestartedNodesNeedALargerQuorum) {
       EXPECT_EQ(HasQuorum(map, holders, holders), holder_count >= restarted_count);
     }
   }
+}
+
+// Three racks of two nodes. Node 5 is down, and the rack of nodes 0 and 1 returns with old disks.
+TEST(MapQuorumTest, ShrunkSetToleratesAThirdOfAllNodes) {
+  SlotMap map = CreateVoterMap(6);
+  map.lineage.quorum_sets = {{.nodes = 0b011111}};
+  ASSERT_TRUE(HasQuorum(map, 0b000111));
+  EXPECT_FALSE(HasQuorum(map, 0b011011, /*restarted_holders=*/0b000011));
+  EXPECT_TRUE(HasQuorum(map, 0b011111, /*restarted_holders=*/0b011111));
+  const instrumentation::ScopedPlantedBug bug("count_bad_disks_per_set");
+  EXPECT_TRUE(HasQuorum(map, 0b011011, /*restarted_holders=*/0b000011));
 }
 
 TEST(MapQuorumTest, SetHasTheRunningVotersAndFewSubstitutes) {
