@@ -28,8 +28,8 @@ void CatalogService::Update() {
 
 void CatalogService::InstallTables() {
   const bool is_usable = context_.IsCatalogUsable() || SLOTKV_PLANTED_BUG("use_outdated_catalog");
-  const protocol::CatalogStamp stamp = is_usable ? replica_.GetStamp() : protocol::CatalogStamp{};
-  const bool is_released = context_.freeze_release.IsReleased(stamp);
+  const auto stamp = is_usable ? std::optional(replica_.GetStamp()) : std::nullopt;
+  const bool is_released = stamp && context_.freeze_release.IsReleased(*stamp);
   if (stamp == view_stamp_ && is_released == is_view_released_) return;
   view_stamp_ = stamp;
   is_view_released_ = is_released;
@@ -40,7 +40,7 @@ void CatalogService::InstallTables() {
   for (const protocol::SlotTask& task : tables->GetTasks()) {
     core_progress_[task.id] = std::move(previous_progress[task.id]);
   }
-  context_.host.InstallTables(std::move(tables), [this, version = stamp.version] {
+  context_.host.InstallTables(std::move(tables), [this, version = stamp ? stamp->version : 0] {
     installed_version_ = std::max(installed_version_, version);
     SendProgress(context_.map->controller.node);
   });

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 
 #include "control/catalog/catalog_coordinator.h"
 #include "control/catalog/catalog_requests.h"
@@ -55,8 +56,8 @@ class CatalogService final : private CatalogReplica::Listener {
   CatalogRequests requests_{context_};
   CatalogCoordinator coordinator_{context_};
 
-  protocol::CatalogStamp view_stamp_;  // Of the latest TableView. Zero for one without a catalog.
-  bool is_view_released_ = false;      // See FreezeRelease.
+  std::optional<protocol::CatalogStamp> view_stamp_;  // Of the latest TableView's catalog, if any.
+  bool is_view_released_ = false;                     // See FreezeRelease.
   protocol::CatalogVersion installed_version_ = 0;
   // For the tasks of the latest TableView.
   std::map<protocol::SlotTaskId, std::map<LoopIndex, protocol::TaskProgress>> core_progress_;

@@ -93,8 +93,10 @@ Decision Authorizer::AuthorizeKey(std::string_view key, Permission permission,
       return AuthorizeName(*name, permission);
     }
     // A key pattern must not reach the rows of a table that this node does not know.
-    if (protocol::DecodeRowId(key))
+    if (protocol::DecodeRowId(key) && (has_table_check || names_.IsRecentlyForgotten(table_id) ||
+                                       names_.MayBeAssignedSoon(table_id))) {
       return AuthorizeTable(table_id, permission, AllowIf(has_table_check));
+    }
   }
   if (key.starts_with(kCheckpointKeyPrefix)) return AuthorizeCheckpoint(key, permission);
   return AllowIf(credential_.PermitsKey(key, permission));
@@ -199,7 +201,8 @@ Decision Authorizer::AuthorizePrefix(std::string_view prefix, bool has_table_che
     return AuthorizeName(*name, kRead);
   }
   // The pattern `*` does not suffice, since keys that belong to no table can have this prefix.
-  return names_.IsLaterTable(table_id) ? kRetry : AllowIf(has_table_check);
+  if (!has_table_check) return names_.MayBeAssignedSoon(table_id) ? kRetry : kDeny;
+  return names_.IsLaterTable(table_id) ? kRetry : kAllow;
 }
 
 Decision Authorizer::AuthorizeCheckpoint(std::string_view key, Permission permission) const {

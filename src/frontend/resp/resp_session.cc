@@ -731,6 +731,10 @@ std::string RespSession::FormatSlotError(KeyStatus status, SlotId slot, NodeId l
       return "UNKNOWNOUTCOME this write may repeat one whose reply was lost";
     case KeyStatus::kDiskFull:
       return "DISKFULL the data has reached the node's disk limit; nothing was written";
+    case KeyStatus::kTableDropped:
+      return "ERR the key is a row of a dropped table; nothing was written";
+    case KeyStatus::kTableReplaced:
+      return "ERR the key is a row of a replaced table version; nothing was written";
     case KeyStatus::kIndexFull:
       return "OOM the index has reached the node's memory limit; nothing was written";
     default:

@@ -6,7 +6,10 @@
 namespace slotkv::protocol {
 
 NameIndex::NameIndex(const Catalog& catalog)
-    : last_table_id_(catalog.GetLastTableId()), version_(catalog.GetVersion()) {
+    : has_catalog_(true),
+      last_forgotten_table_id_(catalog.GetLastForgottenTableId()),
+      last_table_id_(catalog.GetLastTableId()),
+      version_(catalog.GetVersion()) {
   table_names_.reserve(catalog.GetTables().size());
   for (const auto& [table_id, table] : catalog.GetTables()) {
     table_names_.emplace(table_id, table.definition.name);

@@ -33,9 +33,25 @@ class NameIndex {
   bool IsLaterTable(TableId table_id) const { return table_id > last_table_id_; }
   bool IsLaterToken(WriterToken token) const { return token > version_; }
 
+  // For an ID without a record. Each returns whether a key of that ID counts as a row without being
+  // flagged as one. Any other ID belongs to ordinary keys, such as one random key in 2^23.
+  bool IsRecentlyForgotten(TableId table_id) const {
+    return table_id <= last_forgotten_table_id_ &&
+           last_forgotten_table_id_ - table_id < kForgottenIdCount;
+  }
+  bool MayBeAssignedSoon(TableId table_id) const {
+    return !has_catalog_ || (last_table_id_ != 0 && IsLaterTable(table_id) &&
+                             table_id - last_table_id_ <= kFutureIdCount);
+  }
+
  private:
+  static constexpr TableId kForgottenIdCount = 1 << 16;
+  static constexpr TableId kFutureIdCount = 1 << 21;  // It covers the gap of a forced recovery.
+
   absl::flat_hash_map<TableId, std::string> table_names_;
   absl::flat_hash_map<WriterToken, std::vector<std::string>> job_table_names_;
+  bool has_catalog_ = false;
+  TableId last_forgotten_table_id_ = 0;
   TableId last_table_id_ = 0;
   CatalogVersion version_ = 0;
 };

@@ -67,6 +67,18 @@ std::pair<KeyStatus, TableId> TableView::FindTable(std::string_view name, TableI
       0};
 }
 
+KeyStatus TableView::CheckPossibleRowWrite(const Mutation& mutation) const {
+  const TableId table_id = DecodeRowKeyPrefix(mutation.key);
+  const KeyStatus status = CheckWrite(mutation.key);
+  if (status == KeyStatus::kOk || table_id == 0 || !DecodeRowId(mutation.key))
+    return KeyStatus::kOk;
+  if (!has_catalog_ || IsRowServed(mutation.key)) return status;
+  // A table that only a later catalog has cannot be dropped or replaced before this node has that.
+  const bool is_dropped =
+      names_.FindTableName(table_id) != nullptr || names_.IsRecentlyForgotten(table_id);
+  return is_dropped && mutation.type == MutationType::kPut ? status : KeyStatus::kOk;
+}
+
 KeyStatus TableView::CheckToken(WriterToken token) const {
   if (std::ranges::binary_search(tokens_, token)) return KeyStatus::kOk;
   return token > version_ ? KeyStatus::kUnavailable : KeyStatus::kTokenRevoked;

@@ -11,6 +11,7 @@
 #include "protocol/catalog/name_index.h"
 #include "protocol/catalog/row_key.h"
 #include "protocol/catalog/slot_task.h"
+#include "protocol/mutation.h"
 
 namespace slotkv::protocol {
 
@@ -72,6 +73,15 @@ class TableView {
     const auto refusal = write_refusals_.find(LoadPrefix(key.data()));
     return refusal == write_refusals_.end() ? status : refusal->second;
   }
+  // Like CheckWrite(), for a mutation that is not flagged as a row. Returns kOk for an ordinary
+  // key, and for the delete of a dropped table's row.
+  KeyStatus CheckRawWrite(const Mutation& mutation) const {
+    const size_t size = mutation.key.size();
+    if ((size != kRowKeyBytes && size != kMaxRowKeyBytes) || (mutation.key[0] & 0xC0) != 0x80) {
+      return KeyStatus::kOk;
+    }
+    return CheckPossibleRowWrite(mutation);
+  }
   // Returns kOk, kTokenRevoked, or kUnavailable for a token that a later catalog may have.
   KeyStatus CheckToken(WriterToken token) const;
 
@@ -87,6 +97,8 @@ class TableView {
   static uint64_t LoadPrefix(const char* key) {
     return LoadFixed<uint32_t>(key) | uint64_t{LoadFixed<uint16_t>(key + 4)} << 32;
   }
+
+  KeyStatus CheckPossibleRowWrite(const Mutation& mutation) const;
 
   struct ServedTable {
     RowLayout layout;

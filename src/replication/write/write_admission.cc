@@ -310,7 +310,14 @@ KeyStatus WriteAdmission::CheckSpace(const WriteOperation& operation) {
 }
 
 KeyStatus WriteAdmission::CheckCatalog(const WriteOperation& operation) const {
-  if (operation.catalog_checks == 0) return KeyStatus::kOk;
+  // A restore has a token, and writes the keys of its dump that belong to no table unchecked.
+  if (operation.catalog_checks == 0) {
+    for (ByteReader reader(operation.mutations); !reader.IsAtEnd();) {
+      const KeyStatus status = tables_->CheckRawWrite(protocol::ReadMutation(reader));
+      if (status != KeyStatus::kOk) return status;
+    }
+    return KeyStatus::kOk;
+  }
   const protocol::WriterToken token = operation.catalog_checks >> protocol::kWriterTokenShift;
   if ((operation.catalog_checks & protocol::kRowFlag) != 0 &&
       !SLOTKV_PLANTED_BUG("write_skips_table_check")) {
