@@ -43,3 +43,5 @@ A recovered index has another shape, so its size differs by chance; the reserve 
 The rounds have a measurable bias: among 2^18 pairs of keys with one chosen difference, the difference of the hashes repeated twice. Speck64/128 in their place removed that bias, at 20 ns per key instead of 4.
 With it, seed 86 of `StorageModelTest.MatchesSpecificationAcrossCrashes` failed with "expected: an entry becomes durable". The cause is unknown, so the change was not kept.
 By reading, extending the trie would not suffice: the reservation of index memory also assumes random hashes, and exceeding it aborts too.
+
+The cipher was [adopted later](cursors-reveal-index-hash.md).

@@ -117,7 +117,7 @@ Listing or expiring an uncached key of 12 to 16 bytes now reads its record, as i
 
 SipHash would add tens of nanoseconds to each lookup. The digest is instead a strongly universal hash of three
 multiplications, for which the bound of 2^-96 per pair is a theorem, provided that keys are chosen without knowledge of the
-secret. It is not a pseudorandom function: scans reveal the order of 64 of its bits, after three keyed mixing rounds.
+secret. It is not a pseudorandom function, and scans reveal 64 of its bits, so [a cipher](../../bugs/storage/cursors-reveal-index-hash.md) hides those.
 The target fleet has 2^53.4 pairs of keys that share a slot on each of three replicas, so the chance of any collision is 2^-41.
 
 ### The leaf

@@ -27,20 +27,20 @@ KeyHasher::KeyHasher(const DigestSecret& secret) {
   uint64_t counter = 0;
   const auto derive_word = [&] { return ComputeKeyDigest(AsBytes(++counter), secret)[0]; };
   for (auto& seeds : head_seeds_) std::ranges::generate(seeds, derive_word);
-  std::ranges::generate(round_keys_, derive_word);
+  for (uint32_t& round_key : round_keys_) round_key = static_cast<uint32_t>(derive_word());
   check_multiplier_ |= derive_word();
 }
 
 IndexKey KeyHasher::DecodeKey(KeyCode code) const {
-  constexpr uint64_t kInverseMultiplier = 0xCFEE444D8B59A89B;
-  static_assert(kMixMultiplier * kInverseMultiplier == 1);
   const uint64_t head = code.check >> 16;
   if (head >= kFirstDigestFingerprint) return {{code.hash, code.check}, IndexKey::kOpaqueSizeCode};
-  uint64_t bits = code.hash ^ code.hash >> 32;
-  for (size_t round = round_keys_.size(); round-- > 0;) {
-    bits = bits * kInverseMultiplier ^ round_keys_[round];
-    bits ^= bits >> 32;
+  auto high_word = static_cast<uint32_t>(code.hash >> 32);
+  auto low_word = static_cast<uint32_t>(code.hash);
+  for (size_t round = kRoundCount; round-- > 0;) {
+    low_word = std::rotr(low_word ^ high_word, 3);
+    high_word = std::rotl((high_word ^ round_keys_[round]) - low_word, 8);
   }
+  const uint64_t bits = uint64_t{high_word} << 32 | low_word;
   const Tail mask = HashHead(head).mask;
   const uint64_t size = std::min<uint64_t>(head, kMaxExactKeyBytes);
   return {{(bits - code.check * check_multiplier_) ^ mask.low_bits,

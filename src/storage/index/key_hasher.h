@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <bit>
 #include <cstdint>
 #include <string_view>
 
@@ -60,7 +61,7 @@ class KeyHasher {
   static constexpr uint64_t kFingerprintCount = 1 << 16;
   static constexpr uint64_t kFirstDigestFingerprint = kMaxExactKeyBytes + 256;
   static constexpr uint64_t kFirstInlineFingerprint = kFingerprintCount;
-  static constexpr uint64_t kMixMultiplier = 0xD6E8FEB86659FD93;
+  static constexpr size_t kRoundCount = 27;
 
   struct Tail {
     uint64_t low_bits;
@@ -85,19 +86,24 @@ class KeyHasher {
     return {{hash_part(0) << 32 | hash_part(1), last_part & 0xFFFF}, last_part >> 16};
   }
 
-  // The rounds are a bijection, which spreads similar tails over the table.
+  // Scan cursors reveal hashes, and a leaf of keys with one hash cannot split. So the hash is a
+  // block cipher, Speck64/128 with independent round keys, and reveals nothing about that of
+  // another key.
   KeyCode Encode(Tail tail, Tail mask, uint64_t fingerprint) const {
     const uint64_t check = fingerprint << 16 | (tail.high_bits ^ mask.high_bits);
-    uint64_t hash = (tail.low_bits ^ mask.low_bits) + check * check_multiplier_;
-#pragma GCC unroll 3
-    for (const uint64_t round_key : round_keys_) {
-      hash = (hash ^ hash >> 32 ^ round_key) * kMixMultiplier;
+    const uint64_t block = (tail.low_bits ^ mask.low_bits) + check * check_multiplier_;
+    auto high_word = static_cast<uint32_t>(block >> 32);
+    auto low_word = static_cast<uint32_t>(block);
+#pragma GCC unroll 27
+    for (const uint32_t round_key : round_keys_) {
+      high_word = (std::rotr(high_word, 8) + low_word) ^ round_key;
+      low_word = std::rotl(low_word, 3) ^ high_word;
     }
-    return {hash ^ hash >> 32, check};
+    return {uint64_t{high_word} << 32 | low_word, check};
   }
 
   std::array<std::array<uint64_t, 3>, 3> head_seeds_{};
-  std::array<uint64_t, 3> round_keys_{};
+  std::array<uint32_t, kRoundCount> round_keys_{};
   uint64_t check_multiplier_ = 1;
 };
 

@@ -1,8 +1,10 @@
 #include <gtest/gtest.h>
 #include <openssl/evp.h>
 
+#include <algorithm>
 #include <random>
 #include <set>
+#include <vector>
 
 #include "protocol/limits.h"
 #include "tests/unit/index/test_index.h"
@@ -21,7 +23,23 @@ TEST(IndexKeyTest, KeysOfZeroBytesDifferByTheirSize) {
   }
 }
 
-// A known issue. Constructing the keys takes a secret that only the process's memory holds.
+// A writer reads hashes from scan cursors. If a difference of keys tended to give one difference of
+// hashes, that would reveal the secret from which colliding keys follow.
+TEST(IndexKeyTest, DifferenceOfKeysDoesNotPredictThatOfTheirHashes) {
+  const KeyHasher hasher(kTestSecret);
+  std::mt19937_64 random(1);
+  std::vector<uint64_t> differences(1 << 20);
+  for (uint64_t& difference : differences) {
+    IndexKey key{{random(), 0}, /*size_code=*/8};
+    const uint64_t hash = hasher.ComputeHash(key);
+    key.words[0] ^= uint64_t{1} << 63 | uint64_t{1} << 31;
+    difference = hash ^ hasher.ComputeHash(key);
+  }
+  std::ranges::sort(differences);
+  EXPECT_TRUE(std::ranges::adjacent_find(differences) == differences.end());
+}
+
+// Constructing the keys takes a secret that only the process's memory holds.
 TEST(IndexKeyDeathTest, LeafOfKeysWithOneHashAborts) {
   const auto insert_colliding_keys = [] {
     TestIndex index(kMiB);
