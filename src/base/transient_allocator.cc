@@ -1,5 +1,7 @@
 #include "base/transient_allocator.h"
 
+#include <sanitizer/asan_interface.h>
+
 #include <algorithm>
 #include <bit>
 #include <utility>
@@ -27,11 +29,13 @@ TransientAllocator::TransientAllocator(size_t region_bytes, size_t max_unused_by
       max_unused_bytes_(max_unused_bytes),
       chunk_bytes_(std::bit_floor(region_bytes / kChunkCount)),
       region_(static_cast<char*>(resource->allocate(kChunkCount * chunk_bytes_, kCacheLineBytes))) {
+  ASAN_POISON_MEMORY_REGION(region_, kChunkCount * chunk_bytes_);
   free_chunks_.reserve(kChunkCount);
   for (uint8_t index = kChunkCount - 1; index > 0; --index) free_chunks_.push_back(index);
 }
 
 TransientAllocator::~TransientAllocator() {
+  ASAN_UNPOISON_MEMORY_REGION(region_, kChunkCount * chunk_bytes_);
   resource_->deallocate(region_, kChunkCount * chunk_bytes_, kCacheLineBytes);
 }
 
@@ -57,13 +61,16 @@ TransientAllocator::Block TransientAllocator::Allocate(size_t size) {
   if (open_chunk_offset_ + kPrefetchDistanceBytes <= chunk_bytes_) {
     PrefetchBuffer<Access::kWrite>(block + kPrefetchDistanceBytes, aligned_size);
   }
+  ASAN_UNPOISON_MEMORY_REGION(block, aligned_size);
   return {block, {this, size}};
 }
 
 void TransientAllocator::Free(char* block, size_t size) {
   const size_t offset = reinterpret_cast<uintptr_t>(block) - reinterpret_cast<uintptr_t>(region_);
-  if (offset < kChunkCount * chunk_bytes_)
+  if (offset < kChunkCount * chunk_bytes_) {
+    ASAN_POISON_MEMORY_REGION(block, RoundUp(size, kCacheLineBytes));
     return ReleaseChunk(offset >> std::countr_zero(chunk_bytes_));
+  }
   const size_t capacity = RoundUpToSizeClass(size);
   if (capacity > max_unused_bytes_) return HeapDeleter()(block);
   ShrinkToLimit(capacity);
@@ -71,6 +78,7 @@ void TransientAllocator::Free(char* block, size_t size) {
   if (index >= size_classes_.size()) size_classes_.resize(index + 1);
   size_classes_[index].capacity = capacity;
   size_classes_[index].unused_blocks.emplace_back(block);
+  ASAN_POISON_MEMORY_REGION(block, capacity);
   unused_bytes_ += capacity;
 }
 
@@ -97,6 +105,7 @@ char* TransientAllocator::AllocateFromHeap(size_t size) {
   char* const block = blocks.back().release();
   blocks.pop_back();
   unused_bytes_ -= capacity;
+  ASAN_UNPOISON_MEMORY_REGION(block, capacity);
   if (!blocks.empty()) PrefetchBuffer<Access::kWrite>(blocks.back().get(), capacity);
   return block;
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/inlined_vector.h>
+#include <sanitizer/asan_interface.h>
 
 #include <bitset>
 #include <memory>
@@ -257,6 +258,9 @@ template <typename T>
 class OperationPool {
  public:
   explicit OperationPool(size_t max_unused_bytes) : max_unused_bytes_(max_unused_bytes) {}
+  ~OperationPool() {
+    for (T* const operation : unused_) ASAN_UNPOISON_MEMORY_REGION(operation, sizeof(T));
+  }
 
   // Only the members of Operation are initialized.
   T& Acquire(OperationType type, RequestContext& context) {
@@ -266,6 +270,7 @@ class OperationPool {
       AddUnused(*operations_.back());
     }
     T& operation = *unused_.back();
+    ASAN_UNPOISON_MEMORY_REGION(&operation, sizeof(T));
     unused_.pop_back();
     unused_bytes_ -= operation.GetMemoryBytes();
     operation.type = type;
@@ -292,7 +297,7 @@ class OperationPool {
       return AddUnused(operation);
     }
     const uint32_t index = operation.pool_index;
-    operations_.back()->pool_index = index;
+    SetPoolIndex(operations_.back().get(), index);
     std::swap(operations_[index], operations_.back());
     operations_.pop_back();
   }
@@ -301,9 +306,15 @@ class OperationPool {
   // A larger buffer would be wasted on the small operations that reuse it.
   static constexpr size_t kMaxReusedBytes = 8 * kKiB;
 
+  // An unused operation is poisoned.
+  [[gnu::no_sanitize_address]] static void SetPoolIndex(T* operation, uint32_t index) {
+    operation->pool_index = index;
+  }
+
   void AddUnused(T& operation) {
     unused_.push_back(&operation);
     unused_bytes_ += operation.GetMemoryBytes();
+    ASAN_POISON_MEMORY_REGION(&operation, sizeof(T));
   }
 
   size_t max_unused_bytes_;

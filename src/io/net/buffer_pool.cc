@@ -1,5 +1,7 @@
 #include "io/net/buffer_pool.h"
 
+#include <sanitizer/asan_interface.h>
+
 #include <algorithm>
 #include <bit>
 #include <new>
@@ -35,10 +37,12 @@ void BufferPool::Release(Buffer* buffer) {
   ShrinkTo(kMaxPooledBytes - buffer->capacity);
   buffer->next = std::exchange(free_lists_[size_class], buffer);
   pooled_bytes_ += buffer->capacity;
+  ASAN_POISON_MEMORY_REGION(buffer, sizeof(Buffer) + buffer->capacity);
 }
 
 Buffer* BufferPool::PopFreeBuffer(size_t size_class) {
   Buffer* const buffer = free_lists_[size_class];
+  ASAN_UNPOISON_MEMORY_REGION(buffer, sizeof(Buffer) + (kMinBufferBytes << size_class));
   free_lists_[size_class] = buffer->next;
   pooled_bytes_ -= buffer->capacity;
   return buffer;
