@@ -9,7 +9,7 @@ from harness.bulk import (ArrayFiles, connect_native_client, continue_process, e
                           get_error, get_write_position, import_arrays, import_client_package,
                           kill_process_when, list_tables, make_rows, pause_process_when,
                           read_values, start_cli, write_values)
-from harness.catalog import create_tables, read_tables
+from harness.catalog import create_tables, put_orphaned_rows, read_tables
 from harness.programs import finish_process, wait_until
 from test_wall_clock import CLOCK_LIBRARY_SOURCE
 
@@ -104,7 +104,7 @@ def test_rows_of_an_aborted_restore_are_listed_dropped_and_never_adopted(
     # An aborted restore of release 0.2.0 leaves rows, and no catalog.
     with connect_native_client(other_cluster) as client:
         client.delete_many(list(client.scan_keys()))
-        client.put_many(old_rows)
+    put_orphaned_rows(other_cluster, old_rows)
     other_cluster.run_cli("restore", new_path, "--merge")
     export_table(other_cluster, tmp_path, "items").assert_contents(IDS[:1], ROWS[:1])
 

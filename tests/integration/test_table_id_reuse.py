@@ -4,6 +4,7 @@ import numpy
 import pytest
 
 from harness.bulk import connect_native_client
+from harness.catalog import put_orphaned_rows
 
 IDS = numpy.arange(100)
 ROWS = numpy.ones((len(IDS), 4), "int8")
@@ -20,7 +21,7 @@ def test_table_that_is_created_after_a_restore_is_empty(
         items = dict(client.scan())
         client.drop_table("dropped")
         if has_orphaned_rows:  # As the late puts of a killed client of 0.3.0 have left them.
-            client.put_many(items)
+            put_orphaned_rows(cluster, items)
     cluster.run_cli("dump", tmp_path / "dump")
     other_cluster.run_cli("restore", tmp_path / "dump")
     with connect_native_client(other_cluster) as client:

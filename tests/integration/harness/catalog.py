@@ -185,6 +185,17 @@ def put_rows(cluster: Cluster, keys: Iterable[bytes], token: int = 0) -> set[int
     return send_to_leaders(cluster, FrameType.WRITE, {key: header + key + b"\1" for key in keys})
 
 
+def put_orphaned_rows(cluster: Cluster, rows: dict[bytes, bytes]) -> None:
+    """Stores rows of a dropped table, as the restore of a dump that has such keys does."""
+    token = begin_job(cluster, run_id=1)
+    items = {
+        key: struct.pack("<QQQBBHI", 0, 0, token << 16, 1, 0, len(key), len(value)) + key + value
+        for key, value in rows.items()
+    }
+    wait_until(lambda: send_to_leaders(cluster, FrameType.WRITE, items) == {RowStatus.OK})
+    execute_command(cluster, FINISH_JOB, token, 0)
+
+
 def get_rows(cluster: Cluster, keys: Iterable[bytes]) -> set[int]:
     items = {key: struct.pack("<H", len(key)) + key for key in keys}
     return send_to_leaders(cluster, FrameType.GET, items, ROW_KEYS_FLAG)
