@@ -12,6 +12,7 @@ import pytest
 import redis
 
 import slotkv
+from harness.known_bugs import expect_known_bug, mark_known_bug
 from harness.programs import MIB, wait_until
 from harness.wire import encode_command
 from test_tls import open_tls_socket
@@ -204,3 +205,19 @@ def test_quit_over_tls_leaves_no_write_in_doubt(cluster, reads_until_end):
             assert execute_command(connection, b"QUIT") == OK
             assert not reads_until_end or connection.recv(1) == b""
         assert client.set(key, "value")
+
+
+@mark_known_bug("a half-full resend guard forgets the acknowledged part of a pipeline", strict=True)
+def test_pipeline_above_the_capacity_of_the_guard_is_remembered_after_a_crash(cluster):
+    [key] = start_cluster(cluster, memory=64 * MIB)
+    write_count = 30_000
+    observer = cluster.connect_to_node(OBSERVER)
+    with cluster.open_socket(RECEIVER) as connection, connection.makefile("rb") as reader:
+        # The incomplete command shows that the client has not finished its pipeline.
+        connection.sendall(b"SET %s value\r\n" % key + b"".join(
+            b"SET {%s}%d value\r\n" % (key, index) for index in range(write_count)) + b"SET")
+        assert reader.read(len(OK) * write_count) == OK * write_count
+        assert observer.delete(key) == 1
+        cluster.kill_processes(RECEIVER)
+    with expect_known_bug():
+        assert execute_once(cluster, b"SET", key, b"value") == REFUSAL

@@ -83,12 +83,14 @@ bool FailRepeatedRead(Operation& operation) {
 RespSession::RespSession(Connection& connection)
     : connection_(connection),
       core_(connection.GetCore()),
-      forwards_commands_(core_.GetNode().ForwardsCommands()) {}
+      forwards_commands_(core_.GetNode().ForwardsCommands() ||
+                         connection.GetClient().pipelines_writes) {}
 
 size_t RespSession::ProcessInput(std::string_view input) {
   if (connection_.GetShedder().IsActive() || !detached_command_.empty()) [[unlikely]] {
     return ShedInput(input);
   }
+  if (!forwards_commands_ && order_.HasWrites()) DisableRedirects();
   protocol::RespCommand& command = core_.GetCommand();
   const ReadStage& stage = core_.GetReadPath().GetStage();
   size_t offset = 0;  // The staged commands begin here.
@@ -299,6 +301,10 @@ void RespSession::DiscardResults() {
     Operation& operation = operations_.Pop();
     if (operation.is_done || operation.is_queued) connection_.ReleaseOperation(operation);
   }
+}
+
+void RespSession::DisableRedirects() {
+  forwards_commands_ = connection_.GetClient().pipelines_writes = true;
 }
 
 CommandRouter& RespSession::GetRouter() {
