@@ -14,6 +14,8 @@ enum class Transport : uint8_t { kUnknown, kPlaintext, kTls, kTunnel };
 
 // What a connection keeps when it moves to another core.
 struct ClientState {
+  bool IsRedisPy() const { return library_name.starts_with("redis-py"); }
+
   uint64_t id = 0;
   uint64_t source_id = 0;  // See io::ComputeSourceId().
   Instant connect_time;

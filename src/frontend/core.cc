@@ -16,10 +16,6 @@ constexpr size_t kMaxControlOperationCount = 8;
 // The longest time for which a result waits for the other results of its request.
 constexpr Duration kFlushDelay = 2ms;
 constexpr size_t kMaxRetainedArgumentCount = 1024;
-constexpr Duration kDrainPollInterval = 2ms;
-// After these times, a stopping node refuses the rest of a pipeline, and then gives up its client.
-constexpr Duration kDrainSheddingDelay = 3s;
-constexpr Duration kDrainTimeout = 6s;
 
 }  // namespace
 
@@ -208,10 +204,10 @@ void Core::DrainPipelines() {
     const Duration drain_time = loop_.GetTime() - start_time;
     bool is_drained = true;
     for (const auto& connection : connections_) {
-      is_drained &= connection->DrainPipeline(/*must_shed=*/drain_time >= kDrainSheddingDelay);
+      is_drained &= connection->DrainPipeline(drain_time);
     }
-    has_drained_pipelines_ = is_drained || drain_time >= kDrainTimeout;
-    if (!has_drained_pipelines_) drain_timer_->Start(kDrainPollInterval);
+    has_drained_pipelines_ = is_drained;
+    if (!has_drained_pipelines_) drain_timer_->Start(Connection::kDrainPollInterval);
   });
   drain_timer_->Start(Duration::zero());
 }

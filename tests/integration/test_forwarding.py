@@ -122,3 +122,19 @@ def test_primary_changes_only_when_it_fails(cluster):
     assert [cluster.find_primary(node) for node in range(3)] == [second_primary] * 3
     client.connection_pool.disconnect()
     wait_until(lambda: cluster.find_primary() == first_primary)
+
+
+def test_redis_py_is_shown_its_replica_while_that_is_down(cluster):
+    def list_ports():
+        client = cluster.connect_to_node(primary)
+        client.execute_command("CLIENT", "SETINFO", "LIB-NAME", "redis-py")
+        return [node[1] for node in client.execute_command("CLUSTER", "SLOTS")[0][2:]]
+
+    cluster.create()
+    cluster.wait_until_settled()
+    primary = cluster.find_primary()
+    ports = list_ports()
+    replica = ports[1] - cluster.base_port
+    cluster.kill_processes(replica)
+    wait_until(lambda: replica not in cluster.list_leaders(primary))
+    assert list_ports() == ports

@@ -4,7 +4,6 @@ import concurrent.futures
 import contextlib
 import itertools
 import socket
-import struct
 import threading
 import time
 
@@ -24,11 +23,11 @@ LEADER, RECEIVER, OBSERVER = 0, 1, 2
 CLIENT_TIMEOUT_SECONDS = 0.2
 
 
-def start_cluster(cluster, key_count=1, **settings):
-    """Returns keys that node LEADER leads."""
+def start_cluster(cluster, **settings):
+    """Returns a list of one key that node LEADER leads."""
     cluster.create(**settings)
     cluster.wait_until_settled()
-    return cluster.list_keys_of_leader(LEADER, key_count)
+    return cluster.list_keys_of_leader(LEADER, 1)
 
 
 def execute_command(connection, *command):
@@ -118,6 +117,40 @@ def test_stopping_node_answers_the_pipeline_in_progress(cluster):
     assert observer.dbsize() == replies.count(OK)
 
 
+def test_stopping_node_waits_for_a_slow_redis_py_client(cluster):
+    """It sends more slowly than the node answers, and then takes seconds to read the errors."""
+    [key] = start_cluster(cluster)
+    piece_count, write_count = 100, 500_000
+    with cluster.open_socket(RECEIVER) as connection, connection.makefile("rb") as reader:
+        assert execute_command(connection, b"CLIENT", b"SETINFO", b"LIB-NAME", b"redis-py") == OK
+        assert execute_command(connection, b"SET", key, b"first") == OK
+        [receiver] = cluster.get_processes(RECEIVER)
+        for index in range(piece_count):
+            connection.sendall(b"SET %s %d\r\n" % (key, index))
+            if index == 0:
+                receiver.terminate()
+            time.sleep(0.02)
+        connection.sendall(b"SET %s last\r\n" % key * write_count)
+        for index in range(piece_count + write_count):
+            assert reader.readline() in (OK, STOP_REFUSAL)
+            if index % 1000 == 0:
+                time.sleep(0.01)
+
+
+def test_stopping_node_refuses_no_command_of_a_busy_asynchronous_client(cluster):
+    [key] = start_cluster(cluster)
+    commands = b"SET %s value\r\nEXISTS %s\r\n" % (key, key)
+    with cluster.open_socket(RECEIVER) as connection, connection.makefile("rb") as reader:
+        connection.sendall(commands * 20)  # Some EXISTS always awaits its SET.
+        assert reader.readline() == OK
+        cluster.get_processes(RECEIVER)[0].terminate()
+        with contextlib.suppress(ConnectionError):
+            while reply := reader.readline():
+                assert reply in (OK, b":1\r\n")
+                if reply == OK:
+                    connection.sendall(commands)
+
+
 def test_commands_behind_a_long_reply_are_refused_while_memory_is_short(cluster):
     start_cluster(cluster, memory=64 * MIB)
     keys = [b"row:%040d" % index for index in range(2000)]
@@ -137,24 +170,15 @@ def test_commands_behind_a_long_reply_are_refused_while_memory_is_short(cluster)
 
 
 def test_idle_connections_do_not_refuse_equal_writes(cluster):
-    shared_key, resent_key, periodic_key = start_cluster(cluster, key_count=3)
-    refresh = (b"SET", shared_key, b"value", b"EX", b"600")
+    [key] = start_cluster(cluster)
+    refresh = (b"SET", key, b"value", b"EX", b"600")
     with contextlib.ExitStack() as stack:
         for _ in range(9):
             assert execute_command(stack.enter_context(cluster.open_socket(LEADER)), *refresh) == OK
-        balancer = stack.enter_context(cluster.open_socket(RECEIVER))
-        balancer.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
-        for key in (resent_key, periodic_key):
-            assert execute_command(balancer, b"SET", key, b"value") == OK
-            assert execute_command(balancer, b"DEL", key) == b":1\r\n"
         writer = stack.enter_context(cluster.open_socket(RECEIVER))
         for _ in range(10):  # The period exceeds the guard's timeout of 1.5 s.
             time.sleep(1.6)
             assert execute_command(writer, *refresh) == OK
-    # A resend follows the reset of the idle connection at once, and a periodic job later.
-    assert execute_once(cluster, b"SET", resent_key, b"value") == REFUSAL
-    time.sleep(5)
-    assert execute_once(cluster, b"SET", periodic_key, b"value") == OK
 
 
 def test_conditional_write_before_a_read_is_not_refused(cluster):

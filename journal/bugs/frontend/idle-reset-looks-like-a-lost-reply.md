@@ -1,22 +1,18 @@
-# A load balancer's idle timeout refused every run of a periodic job
+# Open: a load balancer's idle timeout refuses every run of a periodic job
 
 **Found by** an independent model tester of the Redis protocol.
 
 **Symptom.** Behind HAProxy, a job that takes and releases a lock got `UNKNOWNOUTCOME` in every run but the first.
 
-**Cause.** HAProxy resets an idle connection, and a reset put the connection's last writes in doubt for 20 minutes. The refusal took their
-place, and its connection was reset in turn.
+**Cause.** HAProxy resets an idle connection, and a reset puts the connection's last writes in doubt for 20 minutes. The refusal takes their
+place, and its connection is reset in turn.
 
-**Fix.** If all replies were acknowledged 10 s before the reset, the writes are in doubt for only 5 s, in which a stock client resends. The
-node notices the idleness at a replica's next query, up to 5 s late. A last pipeline of over 1,000 writes is exempt, since its resend may
-take longer.
+**Failed attempt.** If all replies were acknowledged 10 s before the reset, the writes stayed in doubt for only 5 s. That served a job with
+an idle timeout of 15 s. But an independent model tester of the fix left a reply unread for 12 s, closed, and resent 4 s later, which
+revived a deleted key. It was undone.
 
-**Still open.** The tester's script has an idle timeout of 2 s, and writes again 1 s after the reset. A client that leaves a reply unread
-for 2 s, closes, and resends 1 s later sends the same segments, and `test_resent_write_does_not_revive_a_deleted_key` does just that. One of
-the two must get the wrong treatment, and an error is the safe one. Dropping only the record of the refusal would still fail every second
-run.
+**Why no threshold works.** A client that closes with an unread reply and resends later produces the same segments as the load balancer and
+the job. One of the two must get the wrong treatment, and an error is the safe one. Dropping only the record of the refusal would still fail
+every second run.
 
-**Cost.** A client that reads nothing for 10 s although its host or proxy has the reply, and resends over 5 s after its reset, is no longer
-recognized.
-
-**Test.** `test_idle_connections_do_not_refuse_equal_writes` has both the resend and the later write.
+**Workaround.** An idle timeout above the job's period or above 20 minutes, or a value that differs in each run.

@@ -19,12 +19,24 @@ look clean.
 
 An asynchronous client is never fully answered, so it also counts as finished once the node has waited for its input for 40 ms.
 
-**Cost.** A stop takes up to 6 s longer beside such a pipeline. After a failure, the whole last pipeline is in doubt, not its last two
+**A regression of the first fix.** An independent model tester of the fix shared one ioredis client among 200 tasks that read and wrote.
+Some read always waited for a write, so the node never caught up, and refused its commands after 3 s. The node now starts no command of such
+a connection and reads ahead. Without replies, that client stops sending, as redis-py does at the end of its pipeline. What has been read by
+then is the rest of the pipeline.
+
+**Two gaps of the first fix.** The same tester sent 1,000,000 writes, and the node exited after a fixed 6 s while redis-py was still reading
+its errors. The node now waits while the client progresses. With a busy thread, redis-py sends more slowly than the node answers, so each
+piece looked like a pipeline. A redis-py connection that has written is therefore always read to the end of its input first.
+
+**Cost.** A stop takes 0.2 s longer beside redis-py, and up to 45 s beside a long pipeline.
+ After a failure, the whole last pipeline is in doubt, not its last two
 seconds.
 
 **Still open.** A half-full guard forgets acknowledged writes, so a longer pipeline is applied twice after a crash, a broken link, an
 eviction after 60 s, or a failure within a long reply. A client that sends more slowly than the node answers also looks like several
 pipelines.
 
-**Tests.** `test_stopping_node_answers_the_pipeline_in_progress`, `test_answered_part_of_a_slow_pipeline_is_remembered` and
+**Tests.** `test_stopping_node_refuses_no_command_of_a_busy_asynchronous_client`,
+`test_stopping_node_answers_the_pipeline_in_progress`, `test_stopping_node_waits_for_a_slow_redis_py_client`,
+ `test_answered_part_of_a_slow_pipeline_is_remembered` and
 `test_write_is_remembered_if_the_node_discards_later_commands`.

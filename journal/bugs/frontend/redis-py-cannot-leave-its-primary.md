@@ -13,6 +13,9 @@ shown.
 One of them is the primary while at most one node is down. With replica reads, the replicas are listed for an empty range of slots: the
 client asks them for the map, and reads from none.
 
+**A regression of the first fix.** It listed only replicas that were up. An independent model tester of the fix created a client while the
+one such node of three was down, and that client knew only its primary for good. That node is now listed anyway.
+
 **Rejected.** Several primaries, even without slots. redis-py asks each for `SCAN` and `DBSIZE`, and would return every key several times.
 
 **Still open.** The asyncio client fails if both of those nodes are down in a cluster of four or fewer, or if the cluster shrinks so that a

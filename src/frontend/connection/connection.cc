@@ -20,6 +20,16 @@ constexpr Duration kCloseTimeout = 5s;
 constexpr Duration kLingerPollInterval = 5ms;
 // A client that has mostly sent nothing for this many polls is not blocked in sending a pipeline.
 constexpr uint8_t kDrainedIdlePollCount = 20;
+// Nor is one that sends less than kMinBufferingBytes in kBufferingInterval to a node that reads on.
+constexpr Duration kBufferingInterval = 200ms;
+constexpr size_t kMinBufferingBytes = 2 * io::Stream::kMaxReceiveBytes;
+// After this time, a stopping node refuses the rest of a pipeline.
+constexpr Duration kDrainSheddingDelay = 3s;
+// It gives up a client that neither sends nor reads for this long after that.
+constexpr Duration kDrainProgressTimeout = 3s;
+// An asynchronous client sends a new command for each error, and so never finishes.
+constexpr Duration kDrainTimeout = 6s;
+constexpr Duration kRedisPyDrainTimeout = 45s;
 
 }  // namespace
 
@@ -80,19 +90,72 @@ void Connection::DetectClientTimeout() {
       state.input_idle_time - state.segment_idle_time >= replication::kMinClientTimeout;
 }
 
-bool Connection::DrainPipeline(bool must_shed) {
-  if (is_drained_ || !IsOpen()) return true;
-  const bool is_idle =
-      is_awaiting_input_ && stream_->GetOutputBytes() == 0 && !shedder_.HasRefusals();
-  idle_poll_count_ = is_idle ? idle_poll_count_ + 1 : std::max(idle_poll_count_ - 1, 0);
-  // Shedding can be faster than the client, so only a longer pause then ends the pipeline.
-  is_drained_ = idle_poll_count_ >= kDrainedIdlePollCount ||
-                (!shedder_.IsPermanent() && (!has_pipeline_write_ || HasSentAllReplies()));
-  if (!is_drained_ && must_shed && !shedder_.IsPermanent()) {
-    shedder_.StartPermanently();
-    flow_.ResumeForShedding();
+bool Connection::DrainPipeline(Duration drain_time) {
+  if (IsClosed() || state_ == State::kMoving) return true;
+  if (!is_drained_ && !shedder_.IsPermanent() && IsOpen()) {
+    progress_time_ = drain_time;
+    FindPipelineEnd(drain_time);
+    if (!is_drained_ && drain_time < kDrainSheddingDelay) return false;
+    if (!is_drained_) {
+      buffering_ = Buffering::kAbandoned;
+      if (GetStall() == Stall::kBuffering) Resume();
+      shedder_.StartPermanently();
+      flow_.ResumeForShedding();
+    }
   }
-  return is_drained_;
+  const size_t unsent_count = shedder_.GetRefusalCount() + stream_->GetOutputBytes();
+  if (!shedder_.IsPermanent() && (unsent_count == 0 || !has_pipeline_write_)) return true;
+  if (drain_time >= (client_.IsRedisPy() ? kRedisPyDrainTimeout : kDrainTimeout)) return true;
+  const size_t count = unsent_count + stream_->QueryUnacknowledgedBytes();
+  if (std::exchange(undelivered_count_, count) != count ||
+      core_.GetLoop().GetTime() < arrival_time_ + kDrainPollInterval) {
+    progress_time_ = drain_time;
+  }
+  // Shedding can be faster than the client, so only a pause ends the pipeline.
+  return drain_time >= progress_time_ + (count == 0 ? kBufferingInterval : kDrainProgressTimeout);
+}
+
+void Connection::FindPipelineEnd(Duration drain_time) {
+  UpdateBuffering(drain_time);
+  if (is_drained_ || buffering_ == Buffering::kActive) return;
+  if (CanDetectPipelineEnd()) {
+    const bool is_idle =
+        is_awaiting_input_ && stream_->GetOutputBytes() == 0 && !shedder_.HasRefusals();
+    idle_poll_count_ = is_idle ? idle_poll_count_ + 1 : std::max(idle_poll_count_ - 1, 0);
+    is_drained_ =
+        idle_poll_count_ >= kDrainedIdlePollCount || !has_pipeline_write_ || HasSentAllReplies();
+  } else if (buffering_ == Buffering::kNotStarted) {
+    buffering_ = Buffering::kActive;
+  }
+}
+
+// redis-py can send a pipeline more slowly than the node answers it. It never multiplexes, so its
+// input always ends while it awaits a reply.
+bool Connection::CanDetectPipelineEnd() {
+  return !client_.IsRedisPy() || !core_.GetDeliveryTracker().HasRecentWrite(*this);
+}
+
+void Connection::UpdateBuffering(Duration drain_time) {
+  if (buffering_ > Buffering::kActive || drain_time < buffering_check_time_ + kBufferingInterval) {
+    return;
+  }
+  const size_t bytes = stream_->GetMemoryBytes();
+  const io::DeliveryState state = stream_->QueryDelivery();
+  const bool has_input_ended =
+      !state.has_unread_input &&
+      (client_.IsRedisPy() ? state.input_idle_time >= kBufferingInterval / 2
+                           : bytes < buffered_bytes_ + kMinBufferingBytes);
+  if (buffering_ == Buffering::kNotStarted) {
+    buffering_ = Buffering::kActive;
+  } else if (!flow_.GetSemaphore().CanAcquire(0, MemoryPriority::kLow)) {
+    buffering_ = Buffering::kAbandoned;
+  } else if (has_input_ended && (GetStall() == Stall::kBuffering || is_awaiting_input_)) {
+    buffering_ = Buffering::kComplete;
+    is_drained_ = is_awaiting_input_;
+  }
+  buffering_check_time_ = drain_time;
+  buffered_bytes_ = bytes;
+  if (buffering_ != Buffering::kActive && GetStall() == Stall::kBuffering) Resume();
 }
 
 void Connection::Quit() {
@@ -186,12 +249,18 @@ size_t Connection::OnReceive(std::string_view input) {
   if (client_.is_rejected) {
     session_->RefuseRequest(Session::Refusal::kTooManyConnections);
     CloseAfterReplies();
+  } else if (buffering_ == Buffering::kActive) {
+    SetStall(Stall::kBuffering);
+    is_awaiting_input_ = false;
   } else {
     consumed_bytes = ProcessInput(input);
+    is_drained_ |= buffering_ == Buffering::kComplete && IsRunning() &&
+                   !stream_->HasReadAheadInput() && !shedder_.IsActive();
   }
   if (state_ == State::kClosing) consumed_bytes = input.size();
   flow_.FinishSlice(consumed_bytes, input.size() - consumed_bytes);
   if (GetStall() == Stall::kFlashQueue || GetStall() == Stall::kTopology) core_.AddWaiter(*this);
+  if (GetStall() == Stall::kBuffering) stream_->StartReadAhead();
   core_.GetBalancer().RecordTask(load_);
   return consumed_bytes;
 }
@@ -228,7 +297,7 @@ size_t Connection::ProcessInput(std::string_view input) {
     if (HasSentAllReplies() && !shedder_.IsPermanent()) {
       pipeline_start_time_ = arrival_time_;
       has_pipeline_write_ = false;
-      is_drained_ = core_.IsStopping();
+      is_drained_ |= core_.IsStopping() && CanDetectPipelineEnd();
     }
     if (std::exchange(is_awaiting_input_, false)) drain_time_ = arrival_time_;
     min_arrival_time_ = drain_time_;
@@ -269,7 +338,7 @@ bool Connection::MoveIfUnbalanced(size_t input_bytes) {
       IsRunning() && client_.is_authenticated && input_bytes <= core_.GetLimits().small_bytes &&
       !stream_->HasReadAheadInput() && !HasOperations() && !order_.HasFences() &&
       flow_.GetBacklogBytes() == 0 && session_->IsBetweenRequests() &&
-      (is_awaiting_input_ || !has_pipeline_write_) && !shedder_.IsPermanent();
+      (is_awaiting_input_ || !has_pipeline_write_) && !core_.IsStopping();
   Core* const target = core_.GetBalancer().RestartLoad(load_, is_movable);
   if (target == nullptr) return false;
   SLOTKV_PROBE("frontend.connection_moved");

@@ -24,6 +24,8 @@ struct ListMembership {
 // operations have completed, and only the core destroys it. Threads: its core.
 class Connection final : public RequestContext, private io::StreamHandler {
  public:
+  static constexpr Duration kDrainPollInterval = std::chrono::milliseconds(2);
+
   Connection(Core& core, io::Socket socket, ClientState client);
 
   io::Stream& GetStream() const { return *stream_; }
@@ -91,14 +93,22 @@ class Connection final : public RequestContext, private io::StreamHandler {
   // Sends output, resumes input or closes, as far as the state allows.
   void Advance();
   void FlushResults() { session_->FlushResults(); }
-  // Call it periodically while the node stops. Returns whether the connection may be closed once
-  // its writes have their replies. If `must_shed`, the rest of its pipeline gets errors.
-  bool DrainPipeline(bool must_shed);
+  // Call it every kDrainPollInterval once the node has been stopping for `drain_time`. Returns
+  // whether the connection may be closed once its writes have their replies.
+  bool DrainPipeline(Duration drain_time);
 
  private:
   static constexpr std::chrono::seconds kAuthenticationTimeout{5};
 
   enum class State : uint8_t { kOpen, kClosing, kMoving, kClosed };
+  // How a stopping node finds the end of input that it never catches up with. Once no reply is
+  // sent, an asynchronous client stops sending, as any other does at the end of its pipeline.
+  enum class Buffering : uint8_t {
+    kNotStarted,
+    kActive,    // The stream reads ahead, and no command starts.
+    kComplete,  // The pipeline ends with the input that the stream holds.
+    kAbandoned
+  };
 
   size_t LimitNextReceive() override { return flow_.ComputeReceiveLimit(); }
   size_t OnReceive(std::string_view input) override;
@@ -114,6 +124,11 @@ class Connection final : public RequestContext, private io::StreamHandler {
   size_t AcceptTunnel();
 
   bool HasSentAllReplies() const { return HasAnsweredAllInput() && stream_->GetOutputBytes() == 0; }
+  // Sets `is_drained_` if no more input belongs to the current pipeline.
+  void FindPipelineEnd(Duration drain_time);
+  // Returns whether the end of the pipeline is known without Buffering while the node stops.
+  bool CanDetectPipelineEnd();
+  void UpdateBuffering(Duration drain_time);
   // Call it before each reply that an operation has delayed.
   void DetectClientTimeout();
   size_t ProcessInput(std::string_view input);
@@ -134,6 +149,7 @@ class Connection final : public RequestContext, private io::StreamHandler {
   bool is_awaiting_input_ = true;
   bool has_pipeline_write_ = false;
   bool is_drained_ = false;
+  Buffering buffering_ = Buffering::kNotStarted;
   bool is_interrupted_ = false;
   bool has_quit_ = false;
   bool has_checked_hang_up_ = false;
@@ -147,6 +163,10 @@ class Connection final : public RequestContext, private io::StreamHandler {
 
   Instant slice_time_;
   Instant pipeline_start_time_;
+  Duration buffering_check_time_{};  // Since the stop.
+  Duration progress_time_{};         // Since the stop: when the client last sent or read.
+  size_t undelivered_count_ = 0;     // Of bytes and refusals.
+  size_t buffered_bytes_ = 0;        // As of that check.
   Instant min_arrival_time_;
   Instant drain_time_;  // Of the latest receive that has emptied the socket.
   Instant close_deadline_;

@@ -16,11 +16,6 @@ constexpr uint64_t ToNs(Duration duration) { return duration.count(); }
 
 // A client that starts a pipeline this long after a reply has reached its host has read that reply.
 constexpr uint64_t kReadTimeNs = ToNs(1s);
-// Load balancers reset idle connections. If all replies were acknowledged this long before a reset,
-// the writes are in doubt only for the time in which a client resends after a failure.
-constexpr uint64_t kMinIdleTimeNs = ToNs(10s);
-constexpr uint64_t kMaxResendDelayNs = ToNs(5s);
-constexpr uint64_t kMaxIdlePipelineWriteCount = 1000;  // The resend of more may take longer.
 // The time from a client's shutdown() to its close(), which resets the connection if it has unread
 // input.
 constexpr uint64_t kMinLingerTimeNs = ToNs(10ms);
@@ -52,11 +47,7 @@ protocol::WriteOrigin DeliveryTracker::StartWrite(Connection& connection, SlotId
   Writer& writer = entry->second;
   writer.last_sequence =
       std::max({writer.last_sequence + 1, writer.sent_sequence + 1, GetTimeNs()});
-  if (connection.RecordPipelineWrite()) {
-    writer.pipeline_sequence = writer.last_sequence;
-    writer.pipeline_write_count = 0;
-  }
-  ++writer.pipeline_write_count;
+  if (connection.RecordPipelineWrite()) writer.pipeline_sequence = writer.last_sequence;
   if (is_new) {
     writer.connection = &connection;
     writer.report.connection_id = id;
@@ -91,8 +82,9 @@ bool DeliveryTracker::ShouldLinger(Connection& connection) {
   const DeliveryReport& report = writer.report;
   if (writer.linger_start_time == 0) writer.linger_start_time = report.report_time;
   const bool is_acknowledged = report.acknowledged_sequence >= writer.last_sequence;
-  return !writer.has_failed && report.report_time - writer.linger_start_time <
-                                   (is_acknowledged ? kMinLingerTimeNs : kMaxLingerTimeNs);
+  return report.liveness != ClientLiveness::kLost &&
+         report.report_time - writer.linger_start_time <
+             (is_acknowledged ? kMinLingerTimeNs : kMaxLingerTimeNs);
 }
 
 bool DeliveryTracker::HasRecentWrite(Connection& connection) const {
@@ -106,15 +98,13 @@ void DeliveryTracker::RecordClose(Connection& connection) {
   if (entry.empty()) return;
   Writer& writer = entry.mapped();
   UpdateReport(writer);
-  const bool was_idle = WasIdle(writer);
   // Only a connection that ends after all of its replies lingers.
   const bool is_delivered =
-      (writer.linger_start_time != 0 && !writer.has_failed && !connection.IsInterrupted() &&
+      (writer.linger_start_time != 0 && writer.report.liveness != ClientLiveness::kLost &&
+       !connection.IsInterrupted() &&
        writer.report.acknowledged_sequence >= writer.last_sequence) ||
       SLOTKV_PLANTED_BUG("forget_lost_connection");
-  writer.report.liveness = is_delivered ? ClientLiveness::kClosed
-                           : was_idle   ? ClientLiveness::kClosing
-                                        : ClientLiveness::kLost;
+  writer.report.liveness = is_delivered ? ClientLiveness::kClosed : ClientLiveness::kLost;
   RecordEnd(writer.report);
   for (const LoopIndex index : writer.former_cores) {
     core_.GetLoop().Post(index, [&core = *core_.GetNode().cores[index], report = writer.report] {
@@ -168,10 +158,6 @@ LoopIndex DeliveryTracker::ReportDelivery(uint64_t connection_id, uint8_t flags,
   const uint64_t client_id = connection_id - core_.GetNode().connection_id_base;
   if (const auto entry = final_reports_.find(connection_id); entry != final_reports_.end()) {
     report = entry->second;
-    if (report.liveness == ClientLiveness::kClosing &&
-        now >= report.report_time + kMaxResendDelayNs) {
-      report.liveness = ClientLiveness::kClosed;
-    }
   } else if (client_id > max_forgotten_client_id_ &&
              (client_id < kMaxClientId || SLOTKV_PLANTED_BUG("report_for_earlier_process"))) {
     report.liveness = ClientLiveness::kClosed;
@@ -245,15 +231,8 @@ void DeliveryTracker::UpdateReport(Writer& writer) const {
   const uint64_t answered_sequence = unanswered == nullptr
                                          ? std::max(writer.last_sequence, report.report_time)
                                          : unanswered->sequence - 1;
-  const uint64_t arrival_time = ToNs(connection.GetArrivalTime().time_since_epoch());
-  if (state.pending_bytes > 0 || !connection.HasAnsweredAllInput() || connection.IsInterrupted()) {
-    writer.idle_start_time = 0;
-  } else if (writer.idle_start_time <= arrival_time) {
-    writer.idle_start_time = report.report_time;
-  }
-  writer.has_failed |= state.has_failed;
-  if (writer.has_failed) {
-    report.liveness = WasIdle(writer) ? ClientLiveness::kClosing : ClientLiveness::kLost;
+  if (state.has_failed) {
+    report.liveness = ClientLiveness::kLost;
   } else if (state.has_hung_up) {
     report.liveness = unanswered == nullptr ? ClientLiveness::kClosing : ClientLiveness::kHungUp;
   }
@@ -269,7 +248,7 @@ void DeliveryTracker::UpdateReport(Writer& writer) const {
   uint64_t alive_time = std::exchange(writer.probe_sequence, writer.last_sequence);
   if (report.acknowledged_sequence >= writer.last_sequence) alive_time = writer.last_sequence;
   if (state.pending_bytes == 0 && connection.HasAnsweredAllInput()) {
-    alive_time = std::max(alive_time, arrival_time);
+    alive_time = std::max(alive_time, ToNs(connection.GetArrivalTime().time_since_epoch()));
   }
   report.alive_time = std::max(report.alive_time, alive_time);
   const uint64_t read_time =
@@ -279,11 +258,6 @@ void DeliveryTracker::UpdateReport(Writer& writer) const {
         std::exchange(writer.checkpoint_sequence, report.acknowledged_sequence);
     writer.checkpoint_time = report.report_time;
   }
-}
-
-bool DeliveryTracker::WasIdle(const Writer& writer) {
-  return writer.idle_start_time != 0 && writer.pipeline_write_count <= kMaxIdlePipelineWriteCount &&
-         writer.report.report_time >= writer.idle_start_time + kMinIdleTimeNs;
 }
 
 void DeliveryTracker::RecordEnd(const DeliveryReport& report) {

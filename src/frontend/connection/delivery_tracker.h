@@ -50,10 +50,8 @@ class DeliveryTracker final : public replication::DeliveryReporter {
   struct Writer {
     Connection* connection = nullptr;  // Null while it moves to this core.
     replication::DeliveryReport report;
-    bool has_failed = false;  // See io::DeliveryState.
     uint64_t last_sequence = 0;
     uint64_t pipeline_sequence = 0;  // Of the first write of the last pipeline that has one.
-    uint64_t pipeline_write_count = 0;
     // The replies through `sent_sequence` are acknowledged once `sent_offset` bytes are.
     uint64_t sent_sequence = 0;
     uint64_t sent_offset = 0;
@@ -64,7 +62,6 @@ class DeliveryTracker final : public replication::DeliveryReporter {
     uint64_t checkpoint_time = 0;
     uint64_t prompt_end_time = 0;  // See io::Stream::SetPromptAcknowledgement().
     uint64_t linger_start_time = 0;
-    uint64_t idle_start_time = 0;  // All input was answered and acknowledged by then, if not zero.
     std::vector<LoopIndex> former_cores;  // Each knows where the connection went from there.
     // Output beyond `mark_offset` is from after `mark_time`.
     uint64_t mark_offset = 0;
@@ -79,8 +76,6 @@ class DeliveryTracker final : public replication::DeliveryReporter {
   // Returns protocol::WriteOrigin::silence for the last write of `writer`.
   uint16_t MeasureSilence(Writer& writer) const;
   void UpdateReport(Writer& writer) const;
-  // Returns whether the client had received all replies long before the last report.
-  static bool WasIdle(const Writer& writer);
   // Every core that has had the connection gets its final `report`.
   void RecordEnd(const replication::DeliveryReport& report);
 

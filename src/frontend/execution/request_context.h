@@ -24,6 +24,7 @@ enum class Stall : uint8_t {
   kConfirmation,  // Its next read awaits one. The read path resumes it.
   kTopology,      // The control loop is building the reply.
   kControlQueue,  // The core has too many operations on the control loop.
+  kBuffering,     // The node is stopping, and reads the rest of the pipeline first.
 };
 
 // The memory that the requests of one client may use. The methods named Admit...() stall the client

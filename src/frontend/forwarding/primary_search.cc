@@ -104,12 +104,14 @@ protocol::NodeList SelectShardWithStableRoles(uint64_t source_id, const protocol
   for (const auto& [node, info] : map.nodes) nodes.push_back(node);
   std::ranges::sort(nodes, {}, [&](NodeId node) { return ComputeRank(source_id, node); });
   // One of the highest two is the primary while at most one node is down.
-  if (nodes.size() > 2) nodes.resize(nodes.size() - 2);
+  const size_t stable_count = nodes.size() - std::min<size_t>(nodes.size(), 2);
+  if (stable_count > 1 || (stable_count == 1 && nodes.front() != primary))
+    nodes.resize(stable_count);
   protocol::NodeList shard = {primary};
+  // The client reloads its map only after an error, by which time a node may be up again.
+  std::ranges::stable_partition(nodes, [&](NodeId node) { return map.IsUp(node); });
   for (const NodeId node : nodes) {
-    if (node != primary && map.IsUp(node) && shard.size() < protocol::kReplicaCount) {
-      shard.push_back(node);
-    }
+    if (node != primary && shard.size() < protocol::kReplicaCount) shard.push_back(node);
   }
   return shard;
 }

@@ -19,6 +19,7 @@ class CommandShedder {
   void StartPermanently() { is_active_ = is_permanent_ = true; }
   bool IsPermanent() const { return is_permanent_; }
   bool IsActive() const { return is_active_; }
+  size_t GetRefusalCount() const { return refusal_count_; }
   bool HasRefusals() const { return refusal_count_ > 0; }
 
   // Takes the place of Session::ProcessInput() while IsActive().

@@ -40,8 +40,7 @@ void AddShardReply(const Core& core, const ClientState& client, const PrimarySea
                    RespWriter& writer) {
   const protocol::SlotMap& map = core.GetMap();
   protocol::NodeList nodes = SelectShard(search, map, ReadsFromReplicas(client));
-  if (!nodes.empty() && search.format == TopologyFormat::kSlots &&
-      client.library_name.starts_with("redis-py")) {
+  if (!nodes.empty() && search.format == TopologyFormat::kSlots && client.IsRedisPy()) {
     nodes = SelectShardWithStableRoles(search.source_id, map, nodes.front());
     if (ReadsFromReplicas(client)) return AddSlotsWithUnusedReplicas(map, nodes, writer);
   }

@@ -37,12 +37,10 @@ struct DeliveryMessage {
 
 enum class ClientLiveness : uint64_t {
   kOpen = 0,
-  kHungUp = 1,  // The client has closed its side, and a write has no reply yet.
-  // The same without such a write, or the connection was reset while idle. One of the final two
-  // states follows.
-  kClosing = 2,
-  kClosed = 3,  // The client has received every reply.
-  kLost = 4,    // The connection has ended, and the client may lack replies.
+  kHungUp = 1,   // The client has closed its side, and a write has no reply yet.
+  kClosing = 2,  // The same without such a write. One of the final two states follows soon.
+  kClosed = 3,   // The client has received every reply.
+  kLost = 4,     // The connection has ended, and the client may lack replies.
 };
 
 // Sequences and times are in ns of the reporter's clock, like protocol::WriteOrigin::sequence.
