@@ -36,8 +36,12 @@ void DeliveryPoller::SendAwaitedQueries(Instant now) {
   for (const uint64_t id : requested_ids_) {
     const auto entry = table_.GetConnections().find(id);
     if (entry == table_.GetConnections().end()) continue;
-    entry->second.is_requested = false;
-    AppendFixed(queries[entry->second.reporter], id);
+    OriginConnection& connection = entry->second;
+    connection.is_requested = false;
+    if (std::exchange(connection.is_awaited, false)) {
+      connection.wait_start_time = std::min(connection.wait_start_time, now);
+    }
+    AppendFixed(queries[connection.reporter], id);
   }
   requested_ids_.clear();
   SendQueries({{MessageType::kDeliveryQuery, kAwaitedFlag}, GetSelf(), {}, now}, queries);

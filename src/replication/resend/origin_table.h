@@ -28,6 +28,7 @@ struct OriginConnection {
   uint16_t source = 0;        // See protocol::WriteOrigin::GetSource().
   bool is_settlement_unsaved = false;
   bool is_requested = false;     // For DeliveryPoller, as are the times below.
+  bool is_awaited = false;       // Another connection's write waits for the requested report.
   uint32_t reference_count = 0;  // Its records, and the queues of its parked writes.
   ClientLiveness liveness = ClientLiveness::kOpen;
   uint64_t acknowledged_sequence = 0;
@@ -46,9 +47,8 @@ struct OriginConnection {
   ClockPause pause;
   uint64_t alive_time = 0;
   uint64_t open_time = 0;
-  // Writes have waited from the first time through the second, without progress.
+  // When the first query with `is_awaited` was sent since a report last showed progress.
   Instant wait_start_time = Instant::max();
-  Instant wait_end_time;
 };
 
 // The RESP writes of one core's slots whose replies may not have been delivered. A write is

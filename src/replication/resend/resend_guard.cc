@@ -10,7 +10,6 @@ using Action = WriteDecision::Action;
 
 // Covers a delayed acknowledgement and two retransmissions, and is well below kHoldTimeout.
 constexpr Duration kEvidenceTimeout = std::chrono::milliseconds(1500);
-constexpr Duration kMaxWaitGap = std::chrono::milliseconds(500);
 constexpr Duration kMinQueryInterval = std::chrono::microseconds(200);
 constexpr Duration kQueryIntervalPerWrite = std::chrono::microseconds(20);
 // More parked writes than these are examined once per round of queries, not after each report.
@@ -166,12 +165,8 @@ ResendGuard::Finding ResendGuard::AwaitProbe(const WriteOperation& operation, In
 Evidence ResendGuard::AwaitReport(OriginConnection& connection, Evidence evidence, Instant now) {
   if (evidence != Evidence::kIncomplete) return evidence;
   store_.GetPoller().RequestReport(connection);
-  // Only a report ends a wait, and none is requested once the last write has stopped waiting.
-  if (now - std::exchange(connection.wait_end_time, now) > kMaxWaitGap) {
-    connection.wait_start_time = now;
-  }
-  connection.wait_start_time = std::min(connection.wait_start_time, now);
-  return now - connection.wait_start_time < kEvidenceTimeout ? evidence : Evidence::kInDoubt;
+  connection.is_awaited = true;
+  return now - kEvidenceTimeout < connection.wait_start_time ? evidence : Evidence::kInDoubt;
 }
 
 void ResendGuard::ParkWrite(WriteOperation& operation, WriteQueue& held_writes, Instant now) {
