@@ -82,13 +82,16 @@ class Import:
         self._is_reading = False
 
     def run(self, session: Session) -> _native.TableInfo:
-        self._start_reading()
         connection = session.get_connection()
+        # The first batch may take so long that a later run of this import finishes meanwhile.
+        start_version = _native.read_catalog_version(connection, self.name)
+        self._start_reading()
         if self._schema is None:
             return self._find_existing_table(connection)
+        has_initializer, has_optimizer, has_ttl = self._is_specified
         options = _native.ImportOptions(
             self.name, self.new_version, self.job, self.restart, self.resume, self.overwrite,
-            self._max_rate, *self._is_specified
+            self._max_rate, has_initializer, has_optimizer, has_ttl, start_version
         )
         try:
             info, job_names = _native.import_batches(

@@ -5,8 +5,10 @@
 #include <cmath>
 
 #include "bulk/batch_import.h"
+#include "client/table/table_catalog.h"
 #include "connection.h"
 #include "gil.h"
+#include "protocol/catalog/table_definition.h"
 #include "slotkv/versions.h"
 
 namespace slotkv::python {
@@ -121,7 +123,14 @@ void DefineVersions(py::module_& module) {
 
 void DefineImport(py::module_& module) {
   py::class_<bulk::ImportOptions>(module, "ImportOptions")
-      .def(py::init<std::string, bool, std::string, bool, bool, bool, double, bool, bool, bool>());
+      .def(py::init<std::string, bool, std::string, bool, bool, bool, double, bool, bool, bool,
+                    protocol::CatalogVersion>());
+  module.def("read_catalog_version", [](Connection& connection, const std::string& reference) {
+    return ComputeWithoutGil([&] {
+      const std::string_view name = protocol::ParseTableReference(reference).name;
+      return client::ReadTablesOfName(connection.GetClient(), name).version;
+    });
+  });
   module.def("import_batches", &ImportBatches);
 }
 

@@ -181,6 +181,7 @@ ImportResult ImportBatches(Client& client, Client& row_client, const TableSchema
       return ExecuteImport(client, row_client, source, plan, run_options);
     } catch (const InputMismatch&) {
       run_options.should_restart = true;
+      run_options.start_version.reset();  // It precedes this run's own first job.
     }
     // In any other table, a restart would keep the rows of the interrupted run, and end its job.
   } while (options.creates_version && reader.rewind());

@@ -147,7 +147,7 @@ bool AreRowsStored(const Table& table, const Rows& rows) {
 ImportResult ExecuteImport(Client& client, Client& row_client, RowSource& source,
                            const ImportPlan& plan, const ImportOptions& options) {
   if (plan.finished_result) {
-    options.on_notice("An earlier run has written this input completely; this one writes nothing.");
+    options.on_notice(std::string(kFinishedInputNotice));
     return *plan.finished_result;
   }
   const Job job(client, plan.command);

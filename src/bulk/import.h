@@ -59,6 +59,8 @@ struct ImportOptions {
   bool has_initializer = false;
   bool has_optimizer = false;
   bool has_time_to_live = false;
+  // Of a query before the input was first read. A conflicting import that has begun since wins.
+  std::optional<protocol::CatalogVersion> start_version;
   std::function<void(const std::string&)> on_notice;    // Required.
   std::function<void(uint64_t row_count)> on_progress;  // Optional. First called before any write.
 };

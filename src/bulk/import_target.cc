@@ -136,7 +136,7 @@ protocol::BeginJob ImportTarget::MakeCommand(std::string job_name, uint64_t inpu
   return {.definition = definition_,
           .name = std::move(job_name),
           .input_id = input_id,
-          .start_version = catalog_.version,
+          .start_version = options_.start_version.value_or(catalog_.version),
           // A publication must not redirect the job to a version that the plan has not examined.
           .table_id = table_ != nullptr ? table_->id : table_id_,
           .creates_version = options_.creates_version && table_id_ == 0};

@@ -93,6 +93,8 @@ void CheckLegacyCheckpoint(Client& client, std::string_view task_name, bool shou
 // before its exit. `change` completes the sentence "This input was written completely, and ...".
 [[noreturn]] void ThrowFinishedRepetition(std::string_view change);
 
+inline constexpr std::string_view kFinishedInputNotice =
+    "An earlier run has written this input completely; this one writes nothing.";
 inline constexpr std::string_view kOtherImportCause = "another import may have replaced that part";
 inline constexpr std::string_view kStaleCheckpointCause = "ended over 24 hours ago";
 

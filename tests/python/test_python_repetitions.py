@@ -115,8 +115,9 @@ def test_interrupt_stops_the_writes(client, table, tmp_path, start_script, call)
     version, _ = client.list_versions(table.name)[-1]
     wait_until(lambda: version.get_rows(IDS)[1].any())
     process.send_signal(signal.SIGINT)
+    row_count = version.get_rows(IDS)[1].sum()
     assert b"interrupted" in finish_process(process).stdout
-    assert version.get_rows(IDS)[1].sum() < len(IDS) / 2
+    assert version.get_rows(IDS)[1].sum() <= row_count + 40  # At this rate, a batch has one row.
     assert client.open_table(table.name).version == table.version
 
 
@@ -181,6 +182,29 @@ def test_import_that_is_paused_before_its_first_query_keeps_newer_rows(shared_cl
         is_released.set()
         finish_process(process, expected_status=1)
     assert read_values(table) == {2}
+
+
+def test_batches_do_not_overwrite_an_import_that_ran_during_their_first_batch(client, table):
+    def generate_batches():
+        client.import_batches(table.name, [make_rows(2)])
+        yield make_rows(1)
+
+    with pytest.raises(slotkv.ConflictError, match="another run has taken over"):
+        client.import_batches(table.name, generate_batches())
+    assert read_values(table) == {2}
+
+
+def test_restore_needs_restart_while_one_of_its_versions_remains(client, table, tmp_path):
+    other_name = client.create_table(f"{table.name}_other", "float32", 4).name
+    slotkv.dump(client, tmp_path / "dump", tables=[table.name, other_name])
+    client.drop_table(other_name)
+    slotkv.restore(client, tmp_path / "dump")
+    client.drop_table(other_name)
+    with pytest.raises(slotkv.BackupFailedError, match="restart=True"):
+        slotkv.restore(client, tmp_path / "dump")
+    assert len(client.list_versions(table.name)) == 2
+    slotkv.restore(client, tmp_path / "dump", restart=True)
+    assert len(client.list_versions(table.name)) == 3
 
 
 def test_import_needs_restart_after_a_publication(shared_cluster, client, table, tmp_path):

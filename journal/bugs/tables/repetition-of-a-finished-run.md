@@ -11,6 +11,7 @@ existed, but the restore recognized only staged versions as its own.
 **Fix.** A checkpoint of a finished job proves an interruption, so that repetition only completes the remaining steps. For that proof to hold, a failed removal of the
 checkpoint is now an error. Without a checkpoint, a run that finds its input written completely, and could revert a write, fails until the user passes `--restart` or
 `--resume`. An import's evidence is a receipt in the catalog with the checksum of its contents. A restore's is its dump ID, in its versions or its ended job.
+`import_batches` also queries the catalog before it computes its first batch, so that a run which has overtaken it meanwhile wins.
 
 **Rejected.** Removing the checkpoint after the last message only shortens the window. A completed checkpoint that makes the repetition succeed would turn a deliberate
 second import into a silent no-op, and would leave a key in every scan.

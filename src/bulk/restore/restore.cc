@@ -48,8 +48,8 @@ class RestoreRun {
                                            : target_.CheckFinishedRestore(catalog, earlier);
     std::vector<WriteCheckpoint> checkpoints;
     if (was_finished) {
-      state_.written_position = input_.GetEndPosition();
-      ReportResumption();
+      if (is_continued) ReportResumption();
+      options_.reporter.on_notice(std::string(kFinishedInputNotice));
       for (const TableRecord* const table : input_.MatchTables(catalog.tables)) {
         if (table != nullptr) tables_.push_back(*table);
       }

@@ -119,10 +119,15 @@ bool RestoreTarget::CheckFinishedRestore(const protocol::CatalogReply& catalog,
       const auto is_published = [&](const TableRecord& table) {
         return table.IsPublished() && input_.HasTableName(table.definition.name);
       };
-      if (state && HasFinished(catalog, *state) &&
-          std::ranges::any_of(catalog.tables, is_published)) {
+      const auto is_importing = [](const TableRecord* table) {
+        return table != nullptr && !IsLive(table);
+      };
+      const bool has_finished =
+          (state && HasFinished(catalog, *state)) ||
+          (std::ranges::any_of(tables, IsLive) && std::ranges::none_of(tables, is_importing));
+      if (has_finished && std::ranges::any_of(catalog.tables, is_published)) {
         ThrowError(
-            "a version that an interrupted run has restored was dropped since; pass --restart to "
+            "a version that an earlier run has restored was dropped since; pass --restart to "
             "restore it again, also over newer writes");
       }
       return false;

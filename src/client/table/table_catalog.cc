@@ -85,6 +85,7 @@ CatalogReply CheckReply(CatalogReply reply) {
     case CatalogStatus::kLimitExceeded:
       throw TableError(TableError::Code::kInvalidCatalog, reply.message);
     case CatalogStatus::kConflict:
+    case CatalogStatus::kSuperseded:
     case CatalogStatus::kOutdated:
       throw TableError(TableError::Code::kConflict, reply.message);
     case CatalogStatus::kAborted:
