@@ -6,6 +6,7 @@ which continue from file to file. Each format's library is imported only when a 
 
 import json
 import math
+import operator
 import os
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any, BinaryIO
@@ -25,18 +26,26 @@ _SAFETENSORS_DTYPES: dict[str, np.dtype[Any]] = {"BF16": BFLOAT16} | {
     f"{kind.upper()}{bit_count}": np.dtype(f"<{kind}{bit_count // 8}")
     for kind in "fiu" for bit_count in (8, 16, 32, 64) if (kind, bit_count) != ("f", 8)
 }
+_get_version = operator.attrgetter("st_dev", "st_ino", "st_size", "st_mtime_ns")
+_get_access = operator.attrgetter("st_nlink", "st_mode", "st_uid", "st_gid")
 
 
-def _read_attributes(path: str) -> tuple[int, ...]:
-    """Unlike the modification time, a program cannot set the change time back."""
-    status = os.stat(path)
-    return status.st_dev, status.st_ino, status.st_size, status.st_ctime_ns
+class _FileState:
+    """Detects a write to a file, or its replacement."""
 
+    def __init__(self, path: str) -> None:
+        self._path = path
+        self._status = os.stat(path)
 
-def _check_unchanged(path: str, expected_attributes: tuple[int, ...]) -> None:
-    if not os.path.exists(path) or _read_attributes(path) != expected_attributes:
-        raise ImportFailedError(f"{path} has changed while it was imported; import a file that no "
-                                "other program writes")
+    def check_unchanged(self) -> None:
+        old, new = self._status, os.stat(self._path) if os.path.exists(self._path) else None
+        # A writer can set the modification time back, but not the change time. A link or a chmod
+        # also sets that.
+        if (new is None or _get_version(new) != _get_version(old)
+                or (new.st_ctime_ns != old.st_ctime_ns and _get_access(new) == _get_access(old))):
+            raise ImportFailedError(f"{self._path} has changed while it was imported; import a "
+                                    "file that no other program writes")
+        self._status = new
 
 
 class FileBatches:
@@ -48,18 +57,18 @@ class FileBatches:
         self._read_file = read_file
 
     def __iter__(self) -> Iterator[Any]:
-        attributes = {path: _read_attributes(path) for path in self._paths}
+        states = {path: _FileState(path) for path in self._paths}
         for path in self._paths:
             try:
                 for ids, rows in self._read_file(path):
-                    _check_unchanged(path, attributes[path])
+                    states[path].check_unchanged()
                     yield (ids[:, 0] if ids is not None and ids.shape[1:] == (1,) else ids,
                            rows[:, None] if rows.ndim == 1 else rows)
             except Exception:
-                _check_unchanged(path, attributes[path])  # A change explains any other error.
+                states[path].check_unchanged()  # A change explains any other error.
                 raise
         for path in self._paths:
-            _check_unchanged(path, attributes[path])
+            states[path].check_unchanged()
 
 
 def _select_names(path: str, available: Iterable[str], rows: str, ids: str | None) -> list[str]:

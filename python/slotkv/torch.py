@@ -5,6 +5,7 @@ import concurrent.futures
 import dataclasses
 import functools
 import os
+import sys
 import threading
 import weakref
 from collections.abc import Callable
@@ -88,6 +89,10 @@ os.register_at_fork(before=_LOCK.acquire, after_in_parent=_LOCK.release,
 
 def _queue_step(step: Callable[[], None]) -> None:
     """Requires a backward pass on this thread."""
+    compiler = sys.modules.get("torch._dynamo.compiled_autograd")
+    if getattr(compiler, "in_compiled_autograd_region", False):
+        raise RuntimeError("EmbeddingBag does not support compiled autograd, which would skip its "
+                           "steps")
     task_id = torch._C._current_graph_task_id()
     with _LOCK:
         backward_pass = _BACKWARD_PASSES.get(task_id)

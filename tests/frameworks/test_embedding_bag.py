@@ -137,6 +137,14 @@ def test_tracing_is_refused(client):
         torch.jit.trace(create_module(client), INPUT)
 
 
+def test_compiled_autograd_is_refused(client):
+    look_up = torch.compiler.disable(create_module(client))
+    with torch._dynamo.config.patch(compiled_autograd=True):
+        compiled_step = torch.compile(lambda: look_up(INPUT).sum().backward(), backend="aot_eager")
+        with pytest.raises(RuntimeError, match="does not support compiled autograd"):
+            compiled_step()
+
+
 def test_requires_grad_freezes_the_rows(client):
     module = create_module(client)
     assert not module.requires_grad_(False)(INPUT).requires_grad

@@ -78,6 +78,17 @@ def test_truncation_fails_the_import(client, tmp_path, write_file, read_files):
     assert "live" not in [state for _, state in client.list_versions(tmp_path.name)]
 
 
+def test_links_and_modes_are_no_change(tmp_path):
+    path, link = tmp_path / "file", tmp_path / "link"
+    write_safetensors(path, IDS, ROWS)
+    changes = [lambda: link.hardlink_to(path), link.unlink, lambda: path.chmod(0o400), lambda: None]
+    row_count = 0
+    for _, rows in slotkv.read_safetensors([path, path], "rows", "ids"):
+        changes.pop(0)()
+        row_count += len(rows)
+    assert row_count == 2 * len(ROWS) and not changes
+
+
 def test_parquet_page_with_a_wrong_checksum_is_refused(client, tmp_path):
     path = tmp_path / "file"
     write_parquet(path, IDS, ROWS, write_page_checksum=True)

@@ -8,6 +8,8 @@
 
 **Rejected.** Keeping the early start, and letting the next `forward()` await and report leftovers. A `take_cut()` after the exception could still divide the step, and the error would surface in an unrelated call.
 
+**A regression.** An independent model tester of the fix found that compiled autograd never runs the final callback, so `backward()` returned without any step. Before, Dynamo had happened to refuse the call. The hook now raises there (`test_compiled_autograd_is_refused`).
+
 **Cost.** Updates overlap each other, but no longer the rest of the backward pass. Lookups are usually the first layer, so little of it is left. Not measured.
 
 **Tests.** `test_failed_backward_awaits_the_other_updates`, `test_invalid_gradient_does_not_hide_a_failed_request` and `test_backward_that_fails_in_another_layer_takes_no_step`.

@@ -10,7 +10,9 @@
 
 **Why not the command's code.** That check belongs to its `.npy` reader, and compares checksums of rows that it can read twice.
 
-**Limits.** A `chmod` during the import also fails it. A write through a memory map to a page that is already dirty changes no attribute; none of the three formats' writers does that.
+**Wrong first version.** It compared only the change time, so a hard link, as `cp -al` makes, failed the import. An independent model tester of the fix showed that. A new change time is now accepted if the link count, mode or owner explains it and the modification time is equal (`test_links_and_modes_are_no_change`).
+
+**Limit.** A write through a memory map to a page that is already dirty changes no attribute; none of the three formats' writers does that.
 
 **Cost.** Two `stat` calls per batch. Paths must be local; pyarrow's URIs, which were never documented, are refused.
 

@@ -97,8 +97,9 @@ class alignas(kCacheLineBytes) TcpNetwork::TcpConnection final : public Connecti
     is_closed_ = true;
     if (is_connected_) network_.send_queue_.Close(*socket_);
     StopWatching();
-    // A lookup can take longer than an attempt to connect, so the next attempt continues it.
-    if (resolution_->done_event != nullptr) network_.unused_resolutions_[address_] = resolution_;
+    // A lookup can take longer than an attempt to connect, so a later attempt may use its result.
+    if (resolution_->done_event != nullptr)
+      network_.unused_resolutions_.emplace(address_, resolution_);
     std::erase(network_.failed_connections_, this);
     network_.closed_connections_.emplace_back(this);
     network_.Interrupt();
@@ -315,8 +316,14 @@ void TcpNetwork::RefreshPassword(std::string& password) {
 }
 
 std::shared_ptr<Resolution> TcpNetwork::TakeResolution(const std::string& address) {
-  const auto entry = unused_resolutions_.extract(address);
-  return entry ? entry.mapped() : ResolveAddress(address);
+  std::shared_ptr<Resolution> result;
+  std::erase_if(unused_resolutions_, [&](const auto& entry) {
+    if (entry.first != address || !entry.second->is_done) return false;
+    if (entry.second->addresses != nullptr) result = entry.second;
+    return true;
+  });
+  // A running lookup may have lost its query, so it is no substitute for a new one.
+  return result != nullptr ? result : ResolveAddress(address);
 }
 
 ConnectionHandle TcpNetwork::Connect(const std::string& address, ConnectionHandler& handler) {

@@ -53,13 +53,13 @@ class TcpNetwork final : public Environment {
   class TcpConnection;
 
   std::span<const epoll_event> GetEvents() const { return {events_.data(), event_count_}; }
-  // Returns an unused lookup of `address`, or starts one.
+  // Returns the result of an unused lookup of `address`, or starts another.
   std::shared_ptr<Resolution> TakeResolution(const std::string& address);
 
   const std::string password_file_;
   std::optional<ReloadingTlsContext> tls_context_;
   std::map<std::string, size_t> attempt_counts_;  // Of connections, by address.
-  std::map<std::string, std::shared_ptr<Resolution>> unused_resolutions_;  // By address.
+  std::multimap<std::string, std::shared_ptr<Resolution>> unused_resolutions_;  // By address.
   FileDescriptor epoll_;
   FileDescriptor interrupt_event_;
   std::vector<TcpConnection*> failed_connections_;  // Their handlers have yet to be told.
