@@ -81,12 +81,14 @@ File File::OpenLocked(const std::filesystem::path& path) {
       ThrowSystemError("cannot lock {}", path.string());
     }
     // The previous holder of the lock may have renamed the file since it was opened.
-    struct stat attributes {};
-    if (stat(path.c_str(), &attributes) == 0 &&
-        attributes.st_ino == GetAttributes(file.descriptor_, path).st_ino) {
-      return file;
-    }
+    if (file.IsAtPath()) return file;
   }
+}
+
+bool File::IsAtPath() const {
+  struct stat attributes {};
+  return stat(path_.c_str(), &attributes) == 0 &&
+         attributes.st_ino == GetAttributes(descriptor_, path_).st_ino;
 }
 
 uint64_t File::GetSize() const { return GetAttributes(descriptor_, path_).st_size; }
@@ -146,6 +148,7 @@ void File::Sync() {
 }
 
 void File::Rename(const std::filesystem::path& path) {
+  if (!IsAtPath()) ThrowError("{} was moved or replaced while it was written", path_.string());
   std::filesystem::rename(path_, path);
   path_ = path;
   SyncParentDirectory(path);

@@ -37,11 +37,14 @@ class File {
   void Write(uint64_t offset, std::string_view bytes);
   void Truncate(uint64_t size);
   void Sync();
-  // Durably renames the file, replacing `path`. Requires: its contents are synced.
+  // Durably renames the file, replacing `path`. Throws if another file has taken its name.
+  // Requires: its contents are synced.
   void Rename(const std::filesystem::path& path);
 
  private:
   class Lock;
+
+  bool IsAtPath() const;
 
   std::filesystem::path path_;
   FileDescriptor descriptor_;

@@ -5,12 +5,13 @@ import shutil
 import signal
 
 import numpy
+import psutil
 import pytest
 
 from harness.bulk import (ArrayFiles, connect_native_client, get_error, import_arrays,
-                          import_client_package, kill_process_when, make_rows, start_cli,
-                          write_values)
-from harness.programs import finish_process, format_flags, wait_until
+                          import_client_package, kill_process_when, make_rows,
+                          pause_process_when, start_cli, write_values)
+from harness.programs import TIMEOUT_SECONDS, finish_process, format_flags, wait_until
 from harness.wire import read_varint
 
 IDS = numpy.arange(1000)
@@ -70,6 +71,27 @@ def test_export_refuses_a_foreign_file_with_a_temporary_name(shared_cluster, tmp
     (tmp_path / name).unlink()
     if name.startswith("rows"):
         assert "is a temporary file" in get_error(shared_cluster, *command, tmp_path / name)
+
+
+@pytest.mark.parametrize("command, suffix", [
+    ("dump", "checkpoint"), ("dump", "partial"), ("dump", "spool"),
+    ("export", "checkpoint"), ("export", "partial"),
+])
+def test_foreign_file_that_appears_during_the_command_is_kept(shared_cluster, tmp_path, command,
+                                                              suffix):
+    import_arrays(shared_cluster, tmp_path, "replaced", IDS, ROWS)
+    path, new_path = tmp_path / "model", tmp_path / "new"
+    flags = [path] if command == "dump" else ["--rows", path, "--ids", tmp_path / "ids"]
+    process = pause_process_when(
+        start_cli(shared_cluster, command, "--table=replaced", "--max-rate=300", *flags),
+        (tmp_path / "model.checkpoint").exists)
+    wait_until(lambda: psutil.Process(process.pid).status() == psutil.STATUS_STOPPED)
+    new_path.write_bytes(b"weights")
+    foreign_path = new_path.replace(tmp_path / f"model.{suffix}")
+    process.send_signal(signal.SIGCONT)
+    process.communicate(timeout=TIMEOUT_SECONDS)
+    assert foreign_path.read_bytes() == b"weights"
+    assert path.exists() == (process.returncode == 0)
 
 
 @pytest.mark.parametrize("size", [0, 5, 40])

@@ -35,10 +35,11 @@ constexpr std::chrono::hours kMaxCheckpointAge(12);
 constexpr size_t kTailBytes = 4 * kKiB;
 constexpr std::string_view kCheckpointSignature = R"({"checkpoint":{"files":[[)";
 
-// Throws unless `path` is absent, or a scan has written it as a checkpoint.
-void CheckCheckpointFile(const fs::path& path) {
-  const std::string prefix = bulk::ReadFilePrefix(path, kCheckpointSignature.size());
-  if (!bulk::MatchesSignature(prefix, kCheckpointSignature)) bulk::ThrowForeignFile(path);
+// Returns whether `path` is a regular file that no scan has written as a checkpoint.
+bool IsForeignCheckpoint(const fs::path& path) {
+  return fs::is_regular_file(path) &&
+         !bulk::MatchesSignature(bulk::ReadFilePrefix(path, kCheckpointSignature.size()),
+                                 kCheckpointSignature);
 }
 
 // Returns the checksum of the name of `path`, which need not be UTF-8.
@@ -154,7 +155,7 @@ void ScanOutput::CheckTemporaryFiles() const {
   const fs::path new_checkpoint_path = AppendSuffix(checkpoint_path_, ".tmp");
   std::set<fs::path> temporary_paths;
   for (const fs::path& path : {checkpoint_path_, new_checkpoint_path}) {
-    if (fs::is_regular_file(path)) CheckCheckpointFile(path);
+    if (IsForeignCheckpoint(path)) bulk::ThrowForeignFile(path);
     temporary_paths.insert(fs::weakly_canonical(fs::absolute(path)));
   }
   for (const fs::path& path : options_.paths) {
@@ -272,10 +273,14 @@ void ScanOutput::SaveCheckpoint(bool is_publishing) {
   const json document = {{"version", kCheckpointVersion},
                          {"checkpoint", checkpoint},
                          {"checksum", ComputeChecksum(checkpoint.dump())}};
+  for (const fs::path& path : {checkpoint_path_, AppendSuffix(checkpoint_path_, ".tmp")}) {
+    if (IsForeignCheckpoint(path)) bulk::ThrowForeignFile(path);
+  }
   WriteFile(checkpoint_path_, document.dump());
 }
 
 void ScanOutput::RemoveCheckpoint() {
+  if (IsForeignCheckpoint(checkpoint_path_)) return;
   if (fs::remove(checkpoint_path_)) SyncParentDirectory(checkpoint_path_);
 }
 

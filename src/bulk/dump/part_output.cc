@@ -17,26 +17,24 @@ constexpr std::string_view kPartialSuffix = ".partial";
 constexpr std::string_view kSpoolSuffix = ".spool";
 constexpr std::string_view kCheckpointSuffix = ".checkpoint";
 constexpr std::string_view kNewCheckpointSuffix = ".checkpoint.tmp";
+constexpr size_t kLocatorPayloadOffset = kLocatorOffset + kBlockHeaderBytes;
+constexpr size_t kPrefixBytes = kLocatorPayloadOffset + sizeof(uint64_t);
 
 // Throws unless a dump has written each temporary file that exists. Returns `stem`.
 const std::filesystem::path& CheckTemporaryFiles(const std::filesystem::path& stem) {
-  constexpr size_t kLocatorPayloadOffset = kLocatorOffset + kBlockHeaderBytes;
-  constexpr size_t kPrefixBytes = kLocatorPayloadOffset + sizeof(uint64_t);
   CheckRecordFile(AppendSuffix(stem, kCheckpointSuffix));
   CheckRecordFile(AppendSuffix(stem, kNewCheckpointSuffix));
   const std::filesystem::path spool_path = AppendSuffix(stem, kSpoolSuffix);
   const std::string spool = ReadFilePrefix(spool_path, kPrefixBytes);
-  const std::optional<BlockType> spool_type = ParseFirstBlockType(spool_path, spool);
-  if (spool_type && spool_type != BlockType::kSpooledChunk) ThrowForeignFile(spool_path);
+  if (!MayBeginWithBlock(spool, BlockType::kSpooledChunk)) ThrowForeignFile(spool_path);
 
   const std::filesystem::path partial_path = AppendSuffix(stem, kPartialSuffix);
   const std::string partial = ReadFilePrefix(partial_path, kPrefixBytes);
-  const std::optional<BlockType> partial_type = ParseFirstBlockType(partial_path, partial);
+  if (!MayBeginWithBlock(partial, BlockType::kLocator)) ThrowForeignFile(partial_path);
   if (partial.size() < kPrefixBytes) return stem;
   // A finished file may be a dump of that name, unless the spool has the same file ID.
   const bool is_finished = LoadFixed<uint64_t>(&partial[kLocatorPayloadOffset]) != 0;
-  if (partial_type != BlockType::kLocator ||
-      (is_finished && !spool.starts_with(partial.substr(0, kFileHeaderBytes)))) {
+  if (is_finished && !spool.starts_with(partial.substr(0, kFileHeaderBytes))) {
     ThrowForeignFile(partial_path);
   }
   return stem;
@@ -101,13 +99,16 @@ void PartOutput::WithdrawFile(const std::filesystem::path& stem, File& file) {
 }
 
 void PartOutput::RemoveCheckpoint(const std::filesystem::path& stem) {
-  remove(AppendSuffix(stem, kCheckpointSuffix));
+  RemoveRecordFile(AppendSuffix(stem, kCheckpointSuffix));
 }
 
 // The lock of the spool keeps another run from creating the others anew, so it is the last.
 void PartOutput::RemoveTemporaryFiles(const std::filesystem::path& stem) {
-  for (const std::string_view suffix : {kCheckpointSuffix, kNewCheckpointSuffix, kSpoolSuffix}) {
-    remove(AppendSuffix(stem, suffix));
+  RemoveCheckpoint(stem);
+  RemoveRecordFile(AppendSuffix(stem, kNewCheckpointSuffix));
+  const std::filesystem::path spool_path = AppendSuffix(stem, kSpoolSuffix);
+  if (MayBeginWithBlock(ReadFilePrefix(spool_path, kPrefixBytes), BlockType::kSpooledChunk)) {
+    remove(spool_path);
   }
 }
 
@@ -183,6 +184,7 @@ void PartOutput::SaveCheckpoint() {
   }
   const std::filesystem::path temporary_path = AppendSuffix(checkpoint_path_, ".tmp");
   WriteRecordFile(temporary_path, state_);
+  CheckRecordFile(checkpoint_path_);
   rename(temporary_path, checkpoint_path_);
 }
 

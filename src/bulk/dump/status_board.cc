@@ -70,8 +70,8 @@ void StatusBoard::PublishFailure(std::string_view error) noexcept {
 
 void StatusBoard::RemoveFiles() {
   if (options_.part.count == 1) return;
-  if (options_.part.index == 0) remove(AppendSuffix(options_.path, kCutSuffix));
-  remove(GetStatusPath(options_.part.index));
+  if (options_.part.index == 0) RemoveRecordFile(AppendSuffix(options_.path, kCutSuffix));
+  RemoveRecordFile(GetStatusPath(options_.part.index));
 }
 
 void StatusBoard::WriteCut(const SharedCut& cut) const {

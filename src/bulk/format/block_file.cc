@@ -40,11 +40,9 @@ std::string EncodeBlockHeader(uint64_t file_id, uint64_t offset, BlockType type,
       BlockHeader{type, static_cast<uint32_t>(payload.size()), ComputeChecksum(payload, seed)}));
 }
 
-std::optional<BlockType> ParseFirstBlockType(const std::filesystem::path& path,
-                                             std::string_view prefix) {
-  if (!MatchesSignature(prefix, kMagic)) ThrowForeignFile(path);
-  if (prefix.size() < kFileHeaderBytes + sizeof(BlockType)) return std::nullopt;
-  return LoadFixed<BlockType>(&prefix[kFileHeaderBytes]);
+bool MayBeginWithBlock(std::string_view prefix, BlockType type) {
+  return MatchesSignature(prefix, kMagic) &&
+         MatchesSignature(prefix.substr(std::min(prefix.size(), kFileHeaderBytes)), AsBytes(type));
 }
 
 BlockReader::BlockReader(const std::filesystem::path& path) : file_(path, O_RDONLY) {

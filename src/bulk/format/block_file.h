@@ -2,7 +2,6 @@
 // Every function throws an error that names the file and the damage.
 #pragma once
 
-#include <optional>
 #include <string>
 #include <string_view>
 
@@ -31,10 +30,8 @@ std::string EncodeFileHeader(uint64_t version, uint64_t file_id);
 std::string EncodeBlockHeader(uint64_t file_id, uint64_t offset, BlockType type,
                               std::string_view payload);
 
-// Returns the type of the first block of a file that begins with `prefix`, or nullopt if that ends
-// earlier. Throws ThrowForeignFile() for `path` if no file of a dump begins so.
-std::optional<BlockType> ParseFirstBlockType(const std::filesystem::path& path,
-                                             std::string_view prefix);
+// Returns whether `prefix` begins a file whose first block has `type`, as far as it reaches.
+bool MayBeginWithBlock(std::string_view prefix, BlockType type);
 
 class BlockReader {
  public:

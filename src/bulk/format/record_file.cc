@@ -11,9 +11,15 @@ namespace {
 constexpr std::string_view kSignature = "SLOTKVRF";
 constexpr size_t kMaxFileBytes = 16 * kMiB;  // Over five times the largest checkpoint.
 
+bool IsAbsentOrRecordFile(const std::filesystem::path& path) {
+  return MatchesSignature(ReadFilePrefix(path, kSignature.size()), kSignature) ||
+         ReadRecordPayload(path);
+}
+
 }  // namespace
 
 void WriteRecordPayload(const std::filesystem::path& path, std::string_view payload) {
+  CheckRecordFile(path);
   std::string contents(kSignature);
   AppendFixed(contents, ComputeChecksum(payload, kDumpVersion));
   AppendString(contents, payload);
@@ -31,8 +37,11 @@ std::optional<std::string> ReadRecordPayload(const std::filesystem::path& path) 
 }
 
 void CheckRecordFile(const std::filesystem::path& path) {
-  if (MatchesSignature(ReadFilePrefix(path, kSignature.size()), kSignature)) return;
-  if (!ReadRecordPayload(path)) ThrowForeignFile(path);
+  if (!IsAbsentOrRecordFile(path)) ThrowForeignFile(path);
+}
+
+void RemoveRecordFile(const std::filesystem::path& path) {
+  if (IsAbsentOrRecordFile(path)) remove(path);
 }
 
 }  // namespace slotkv::bulk

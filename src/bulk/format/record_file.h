@@ -10,11 +10,13 @@
 
 namespace slotkv::bulk {
 
+// Calls CheckRecordFile() first.
 void WriteRecordPayload(const std::filesystem::path& path, std::string_view payload);
 std::optional<std::string> ReadRecordPayload(const std::filesystem::path& path);
 
 // Throws unless `path` is absent, or is a record file, possibly a torn one.
 void CheckRecordFile(const std::filesystem::path& path);
+void RemoveRecordFile(const std::filesystem::path& path);  // Keeps any other file.
 
 template <typename T>
 void WriteRecordFile(const std::filesystem::path& path, const T& record) {

@@ -11,7 +11,7 @@ namespace slotkv::storage {
 
 inline constexpr const char* kLayoutFileName = "storage.layout";
 // Of the whole data directory.
-inline constexpr uint64_t kFormatVersion = 4;
+inline constexpr uint64_t kFormatVersion = 5;
 
 std::string GetPartitionFileName(size_t partition_index);
 

@@ -138,11 +138,11 @@ TEST(DamageTest, UnknownFormatVersionIsErrorAndChangesNothing) {
   node.Stop();
   std::string& layout = node.GetDisk().GetSmallFiles().at("storage.layout");
   std::string future_layout = layout;
-  future_layout[8] = 5;
+  future_layout[8] = 6;
   AppendFixed(future_layout, ComputeChecksum(future_layout));
   layout.swap(future_layout);
   EXPECT_EQ(node.TryStart().status().message(),
-            "storage.layout has storage format version 5; this build reads versions up to 4");
+            "storage.layout has storage format version 6; this build reads versions up to 5");
   layout.swap(future_layout);
   node.Restart();
   EXPECT_EQ(node.Scan(kSlot), (KeyValueMap{{"key", "1"}}));

@@ -153,6 +153,8 @@ TEST_P(DirectoryMigrationTest, ResumesAfterAPowerLossAtEachWrite) {
     ASSERT_EQ(MigrateDirectory(GetFileSystem(), options_), absl::OkStatus());
     const Geometry geometry = LoadGeometry(store_options_, GetFileSystem()).value();
     EXPECT_EQ(geometry.max_unbound_epoch, GetParam().format_version < 3 ? map_.version : 0);
+    EXPECT_GT(storage::DecodeLayout(disk_.GetSmallFiles().at(storage::kLayoutFileName))->version,
+              GetParam().format_version);
     EXPECT_EQ(LoadMapVersion(), map_.version);
     for (size_t index = 0; index < kPartitionCount; ++index) {
       EXPECT_EQ(ReadManifestVersion(geometry, index),
@@ -171,7 +173,8 @@ TEST_P(DirectoryMigrationTest, ChangesNothingInTheDirectoryOfAnotherNode) {
 INSTANTIATE_TEST_SUITE_P(Formats, DirectoryMigrationTest,
                          testing::Values(TestCase{1, {7, 7}}, TestCase{2, {7, 6}},
                                          TestCase{2, {6, 7}}, TestCase{2, {7, 0}},
-                                         TestCase{2, {0, 7}}, TestCase{3, {7, 7}}),
+                                         TestCase{2, {0, 7}}, TestCase{3, {7, 7}},
+                                         TestCase{4, {7, 7}}),
                          [](const testing::TestParamInfo<TestCase>& info) {
                            return fmt::format("Format{}Manifests{}And{}", info.param.format_version,
                                               info.param.manifest_versions[0],
