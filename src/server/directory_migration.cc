@@ -175,7 +175,8 @@ absl::Status MigrateDirectory(io::FileSystem& file_system, const IdentityOptions
   geometry.max_unbound_epoch = *map_version;
   // The layout goes first, because an earlier release would take a bound manifest for damage.
   SLOTKV_RETURN_IF_ERROR(WriteLayoutFile(file_system, geometry));
-  ReserveCatalogSpace(file_system);
+  // After format 1, kMapFileName has yet to get its space, without which no slot serves.
+  if (layout->version == 2) ReserveCatalogSpace(file_system);
   return BindPartitionFiles(file_system, geometry);
 }
 

@@ -106,7 +106,7 @@ bool CatalogFile::AcceptRecord(LoadState& load) const {
     position.stamp = contents.snapshot.stamp;
     position.cluster_id = contents.cluster_id;
     position.max_offset = buffer_.size() + GetMaxBatchBytes(buffer_.size());
-    load.reserved_bytes = std::max(load.reserved_bytes, GetReservedBytes(buffer_.size()));
+    load.max_snapshot_bytes = std::max(load.max_snapshot_bytes, buffer_.size());
     load.contents = std::move(contents);
   } else {
     auto batches = DecodeRecord<std::vector<CatalogBatch>>(payload);
@@ -128,14 +128,17 @@ void CatalogFile::FinishRegion(std::unique_ptr<LoadState> load) {
   load->position = {.region_index = load->position.region_index + 1};
   if (load->position.region_index < kRegionCount) return ReadRecord(std::move(load), kBlockBytes);
   buffer_ = {};
-  const size_t reserved_bytes = std::max(load->reserved_bytes, GetReservedBytes(kBlockBytes));
-  AllocateRegions(0, reserved_bytes, [this, load = std::move(load)]() mutable {
-    if (!load->newest_contents) return load->on_done(std::nullopt);
-    // A process that was killed during a write can leave a record that is intact but not durable.
-    loop_.Sync(*file_, [load = std::move(load)](const absl::Status& status) {
-      load->on_done(status.ok() ? std::move(load->newest_contents) : std::nullopt);
-    });
+  max_snapshot_bytes_ = load->max_snapshot_bytes;
+  if (!load->newest_contents) return load->on_done(std::nullopt);
+  // A process that was killed during a write can leave a record that is intact but not durable.
+  loop_.Sync(*file_, [load = std::move(load)](const absl::Status& status) {
+    load->on_done(status.ok() ? std::move(load->newest_contents) : std::nullopt);
   });
+}
+
+void CatalogFile::ReserveRegions() {
+  if (!file_) return;
+  AllocateRegions(0, GetReservedBytes(std::max(max_snapshot_bytes_, kBlockBytes)), [] {});
 }
 
 void CatalogFile::Save(const std::string& cluster_id, protocol::CatalogStamp stamp,

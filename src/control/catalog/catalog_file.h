@@ -41,9 +41,11 @@ class CatalogFile {
   // run, if the catalog must get that space before the partitions grow.
   static absl::Status ReserveSpace(io::FileSystem& file_system);
 
-  // Passes the newest intact contents to `on_done`, possibly before it returns. Reserves the space
-  // for the next saves, which a copy of the file lacks.
+  // Passes the newest intact contents to `on_done`, possibly before it returns.
   void Load(LoadCallback on_done);
+  // Starts to reserve the space for the next saves, which a new or copied file lacks. It may
+  // overlap a save. Requires: Load() has finished.
+  void ReserveRegions();
   // Makes the catalog `stamp` durable: by appending `batches`, if these are consecutive, lead there
   // from the stored catalog and fit, and otherwise as a snapshot. May call `on_done` before it
   // returns. Requires: Load() has finished.
@@ -67,7 +69,7 @@ class CatalogFile {
     Position position;
     Contents contents;  // Up to `position`.
     std::optional<Contents> newest_contents;
-    size_t reserved_bytes = 0;  // Of each region.
+    size_t max_snapshot_bytes = 0;
   };
 
   absl::Status Open();
@@ -84,6 +86,7 @@ class CatalogFile {
   io::FileSystem& file_system_;
   std::optional<io::FileHandle> file_;
   Position end_{.region_index = 1};  // Of the current region.
+  size_t max_snapshot_bytes_ = 0;    // Of the records that Load() has read.
   storage::DirectBuffer buffer_;     // Of the operation in progress.
 };
 

@@ -47,18 +47,20 @@ void CatalogReplica::FinishLoad(std::optional<CatalogFile::Contents> contents) {
     file_stamp_ = stamp_;
     file_cluster_id_ = contents->cluster_id;
   }
-  DiscardForeignCatalog();
+  if (!cluster_id_.empty()) PrepareFile();
   AdvanceToHead();
   listener_.OnFileChanged();
 }
 
 void CatalogReplica::SetClusterId(std::string_view cluster_id) {
+  if (cluster_id_ == cluster_id) return;
   cluster_id_ = cluster_id;
-  DiscardForeignCatalog();
+  if (is_loaded_) PrepareFile();
 }
 
-void CatalogReplica::DiscardForeignCatalog() {
-  if (cluster_id_.empty() || file_cluster_id_.empty() || file_cluster_id_ == cluster_id_) return;
+void CatalogReplica::PrepareFile() {
+  file_.ReserveRegions();  // Only now, because the file of the slot map needs its space first.
+  if (file_cluster_id_.empty() || file_cluster_id_ == cluster_id_) return;
   spdlog::error("ignoring {}: it belongs to cluster ID {}; expected {}", CatalogFile::kFileName,
                 std::exchange(file_cluster_id_, {}), cluster_id_);
   catalog_ = {};

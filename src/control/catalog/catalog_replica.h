@@ -47,7 +47,8 @@ class CatalogReplica {
   // Returns the known batches that lead from `stamp` to the head, or nullopt if some are missing.
   std::optional<std::vector<protocol::CatalogBatch>> FindBatches(
       protocol::CatalogStamp stamp) const;
-  void DiscardForeignCatalog();
+  // Reserves the file's space, and discards a foreign catalog. Requires: the cluster ID is known.
+  void PrepareFile();
   void AdvanceToHead();
   bool NeedsSave() const;
   void SaveCatalog();

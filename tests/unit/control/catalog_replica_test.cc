@@ -148,6 +148,7 @@ TEST_F(CatalogReplicaTest, StoresDropsOnAFullFileSystem) {
 }
 
 TEST_F(CatalogReplicaTest, StoresTheFirstTableOnAFullFileSystem) {
+  world_.RunFor(1s);
   machine_.GetDisk().GetConditions().capacity_bytes = machine_.GetDisk().GetAllocatedBytes();
   AddTableToHead();
   EXPECT_TRUE(StoreHead());

@@ -120,7 +120,7 @@ TEST_P(DirectoryMigrationTest, UsesTheLaterOfTwoMapFiles) {
   EXPECT_EQ(LoadMapVersion(), map_.version);
 }
 
-TEST_P(DirectoryMigrationTest, ReservesSpaceForTheCatalog) {
+TEST_P(DirectoryMigrationTest, ReservesSpaceForTheCatalogUnlessTheMapFileIsNew) {
   ASSERT_EQ(MigrateDirectory(GetFileSystem(), options_), absl::OkStatus());
   disk_.GetConditions().capacity_bytes = disk_.GetAllocatedBytes();
   control::CatalogFile file(process_->GetLoop(kControlLoop), GetFileSystem());
@@ -131,7 +131,8 @@ TEST_P(DirectoryMigrationTest, ReservesSpaceForTheCatalog) {
         [&](const absl::Status& result) { status = result; });
   });
   world_.RunFor(std::chrono::seconds(1));
-  EXPECT_EQ(status, absl::OkStatus());
+  EXPECT_EQ(status.code(), GetParam().format_version == 1 ? absl::StatusCode::kResourceExhausted
+                                                          : absl::StatusCode::kOk);
 }
 
 TEST_P(DirectoryMigrationTest, ResumesAfterAPowerLossAtEachWrite) {
