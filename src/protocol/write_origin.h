@@ -14,11 +14,12 @@ enum class OriginKind : uint8_t {
   kWrite = 0,
   // Stands for any write of the connection through `sequence`, to the slot of `fingerprint`.
   kSlotSummary = 1,
-  kSummary = 2,       // The same for all slots.
-  kSettled = 3,       // No write of the connection through `sequence` has to be remembered.
-  kAcknowledged = 4,  // The client's host has the replies through `sequence`.
-  kListSummary = 5,   // Like kSummary, for only the writes of all kList origins.
-  kList = 6,          // Its first 24 bytes are six short fingerprints.
+  kSummary = 2,  // The same for all slots.
+  kSettled = 3,  // No write of the connection through `sequence` has to be remembered.
+  kAcknowledged =
+      4,  // The client's host has the replies through `sequence`, and a later pipeline has begun.
+  kListSummary = 5,  // Like kSummary, for only the writes of all kList origins.
+  kList = 6,         // Its first 24 bytes are six short fingerprints.
 };
 
 // WriteOrigin::flags.

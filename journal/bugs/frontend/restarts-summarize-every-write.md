@@ -13,6 +13,10 @@ summary matches only those. A new write matches one entry of its slot with a pro
 **Failed attempt.** The acknowledgements alone: the tester's script failed as before, since the writes in flight at three crashes did not
 fit either.
 
+**A regression of the first fix.** It logged every acknowledgement. An independent model tester of the fix resent an unread pipeline of
+4,000 writes after two restarts, and it ran again: its acknowledged writes had been dropped for lack of room. Only the acknowledgements from
+before a connection's last pipeline are logged now, and the lists are filled before any write of that pipeline is dropped.
+
 **Cost.** Three new kinds of origin in the log; earlier logs read as before. One origin per 100 ms, partition and connection with over 16
 unsettled writes.
 

@@ -47,7 +47,7 @@ protocol::WriteOrigin DeliveryTracker::StartWrite(Connection& connection, SlotId
   Writer& writer = entry->second;
   writer.last_sequence =
       std::max({writer.last_sequence + 1, writer.sent_sequence + 1, GetTimeNs()});
-  if (connection.RecordPipelineWrite()) writer.pipeline_sequence = writer.last_sequence;
+  if (connection.RecordPipelineWrite()) writer.report.pipeline_sequence = writer.last_sequence;
   if (is_new) {
     writer.connection = &connection;
     writer.report.connection_id = id;
@@ -181,7 +181,7 @@ void DeliveryTracker::ProbeClient(uint64_t connection_id, uint64_t sequence, uin
       state.has_unread_input || stream.HasReadAheadInput() || stream.HasUndeliveredInput();
   writer.connection->SendReplyType(
       sequence, (flags & replication::kPreviousValueFlag) != 0,
-      /*may_close=*/sequence == writer.pipeline_sequence || !has_more_input);
+      /*may_close=*/sequence == writer.report.pipeline_sequence || !has_more_input);
 }
 
 void DeliveryTracker::PostDeliveryMessage(LoopIndex core, std::string message) {

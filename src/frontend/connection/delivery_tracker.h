@@ -51,7 +51,6 @@ class DeliveryTracker final : public replication::DeliveryReporter {
     Connection* connection = nullptr;  // Null while it moves to this core.
     replication::DeliveryReport report;
     uint64_t last_sequence = 0;
-    uint64_t pipeline_sequence = 0;  // Of the first write of the last pipeline that has one.
     // The replies through `sent_sequence` are acknowledged once `sent_offset` bytes are.
     uint64_t sent_sequence = 0;
     uint64_t sent_offset = 0;

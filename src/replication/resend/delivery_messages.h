@@ -52,6 +52,7 @@ struct DeliveryReport {
   uint64_t alive_time = 0;             // The client had not given up the connection by then.
   uint64_t report_time = 0;
   uint64_t open_time = 0;  // The client's socket has accepted output from this time or later.
+  uint64_t pipeline_sequence = 0;  // Of the first write of the last pipeline that has one.
 };
 
 // The frontend of one core. Threads: that core.

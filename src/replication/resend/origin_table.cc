@@ -85,6 +85,7 @@ void OriginTable::AddOrigin(const WriteOrigin& origin, uint32_t ordinal, Instant
       HasRoomForConnection(origin.connection_id)) {
     OriginConnection& connection = GetConnection(origin);
     connection.acknowledged_sequence = std::max(connection.acknowledged_sequence, origin.sequence);
+    connection.answered_sequence = std::max(connection.answered_sequence, origin.sequence);
     connection.saved_sequence = std::max(connection.saved_sequence, origin.sequence);
   }
   if (origin.kind == OriginKind::kWrite) {
@@ -94,8 +95,7 @@ void OriginTable::AddOrigin(const WriteOrigin& origin, uint32_t ordinal, Instant
       filter_.AddShortFingerprint(fingerprint);
     }
   } else if (const auto entry = connections_.find(origin.connection_id);
-             entry != connections_.end() &&
-             origin.sequence <= entry->second.acknowledged_sequence) {
+             entry != connections_.end() && origin.sequence <= entry->second.answered_sequence) {
     return;  // An acknowledgement settles a summary.
   } else if (origin.kind == OriginKind::kListSummary) {
     AddSummary(origin, now);
@@ -158,6 +158,11 @@ void OriginTable::ApplyReport(OriginConnection& connection, const DeliveryReport
   if (report.acknowledged_sequence > connection.acknowledged_sequence) {
     connection.acknowledged_sequence = report.acknowledged_sequence;
     connection.wait_start_time = Instant::max();
+  }
+  if (report.pipeline_sequence > 0) {
+    connection.answered_sequence =
+        std::max(connection.answered_sequence,
+                 std::min(report.acknowledged_sequence, report.pipeline_sequence - 1));
   }
   if (!connection.HasEnded()) connection.liveness = report.liveness;
   if (report.liveness == ClientLiveness::kClosed) return Settle(connection, UINT64_MAX);
@@ -282,14 +287,33 @@ std::string OriginTable::EncodeOrigins(std::vector<const Record*>& records, Orig
   const auto is_acknowledged = [&](const Record* record) {
     return record->sequence <= connections_.at(record->connection_id).acknowledged_sequence;
   };
+  const auto is_answered = [&](const Record* record) {
+    return record->sequence <= connections_.at(record->connection_id).answered_sequence;
+  };
   std::erase_if(records, [&](const Record* record) {
     return record->sequence <= connections_.at(record->connection_id).settled_sequence;
   });
+  const bool has_all_slots = summary_kind == OriginKind::kSummary;
+  const bool has_filter_bits = has_all_slots ? filter_.HasAnySlot() : filter_.HasSlot(slot);
+  std::vector<uint32_t> fingerprints;
+  for (const uint32_t fingerprint : filter_.GetShortFingerprints()) {
+    if (has_all_slots || fingerprint >> WriteOrigin::kShortSlotShift == slot) {
+      fingerprints.push_back(fingerprint);
+    }
+  }
+  const auto fits_in_lists = [&] {
+    return !has_filter_bits && records.size() + fingerprints.size() <= kListSize * max_record_count;
+  };
+  const auto is_busy = [&](const Record* record) {
+    return connections_.at(record->connection_id).reference_count > kProtectedRecordCount;
+  };
   if (records.size() > max_record_count) {
-    std::erase_if(records, [&](const Record* record) {
-      return is_acknowledged(record) &&
-             connections_.at(record->connection_id).reference_count > kProtectedRecordCount;
-    });
+    std::erase_if(records,
+                  [&](const Record* record) { return is_answered(record) && is_busy(record); });
+  }
+  if (records.size() > max_record_count && !fits_in_lists()) {
+    std::erase_if(records,
+                  [&](const Record* record) { return is_acknowledged(record) && is_busy(record); });
     if (std::cmp_greater(std::ranges::count_if(records, is_acknowledged), max_record_count)) {
       std::erase_if(records, is_acknowledged);
     }
@@ -306,17 +330,8 @@ std::string OriginTable::EncodeOrigins(std::vector<const Record*>& records, Orig
     summary = {std::max(summary.sequence, sequence), std::max(summary.time, time)};
     max_summary_time = std::max(max_summary_time, time);
   };
-  const bool has_all_slots = summary_kind == OriginKind::kSummary;
-  const bool has_filter_bits = has_all_slots ? filter_.HasAnySlot() : filter_.HasSlot(slot);
-  std::vector<uint32_t> fingerprints;
-  for (const uint32_t fingerprint : filter_.GetShortFingerprints()) {
-    if (has_all_slots || fingerprint >> WriteOrigin::kShortSlotShift == slot) {
-      fingerprints.push_back(fingerprint);
-    }
-  }
   // Unless the lists suffice, a lost connection refuses every write of its address.
-  const bool uses_lists =
-      !has_filter_bits && records.size() + fingerprints.size() <= kListSize * max_record_count;
+  const bool uses_lists = fits_in_lists();
   const auto count_lists = [&] {
     return uses_lists ? (fingerprints.size() + kListSize - 1) / kListSize : 0;
   };
@@ -340,7 +355,7 @@ std::string OriginTable::EncodeOrigins(std::vector<const Record*>& records, Orig
   for (const Record* const record : records) {
     WriteOrigin origin = MakeOrigin(connections_.at(record->connection_id), OriginKind::kWrite,
                                     record->fingerprint, record->sequence);
-    origin.flags = is_acknowledged(record) ? protocol::kAcknowledgedFlag : 0;
+    origin.flags = is_answered(record) ? protocol::kAcknowledgedFlag : 0;
     AppendFixed(origins, origin);
   }
   const bool is_anonymous = summaries.size() > max_summary_count;
@@ -371,7 +386,7 @@ std::string OriginTable::FinishInterval(Instant now) {
                   MakeOrigin(connection, OriginKind::kSettled, 0, connection.settled_sequence));
     }
     // After a restart, all its records would otherwise need room, or a summary.
-    const uint64_t sequence = std::min(connection.acknowledged_sequence, connection.last_sequence);
+    const uint64_t sequence = std::min(connection.answered_sequence, connection.last_sequence);
     if (connection.reference_count > kProtectedRecordCount &&
         sequence > std::max(connection.saved_sequence, connection.settled_sequence)) {
       connection.saved_sequence = sequence;

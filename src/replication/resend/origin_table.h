@@ -32,7 +32,8 @@ struct OriginConnection {
   uint32_t reference_count = 0;  // Its records, and the queues of its parked writes.
   ClientLiveness liveness = ClientLiveness::kOpen;
   uint64_t acknowledged_sequence = 0;
-  uint64_t saved_sequence = 0;       // The log has an `acknowledged_sequence` of this value.
+  uint64_t answered_sequence = 0;    // The same, but before the client's last pipeline.
+  uint64_t saved_sequence = 0;       // The log has an `answered_sequence` of this value.
   uint64_t last_sequence = 0;        // Of its records.
   uint64_t settled_sequence = 0;     // The writes through it are forgotten.
   uint64_t summarized_sequence = 0;  // Of the last write that is only in the filter.

@@ -65,13 +65,26 @@ TEST_F(CarriedOriginsTest, UnacknowledgedWritesThatDoNotFitMatchNoOtherWrite) {
 
 TEST_F(CarriedOriginsTest, AcknowledgementSurvivesARestart) {
   AddWrites(5000);
-  table_.ApplyReport(table_.GetConnections().at(1),
-                     {.connection_id = 1, .acknowledged_sequence = 4900});
+  table_.ApplyReport(
+      table_.GetConnections().at(1),
+      {.connection_id = 1, .acknowledged_sequence = 4950, .pipeline_sequence = 4901});
   Recover(log_ + table_.FinishInterval(kNow));
   EXPECT_EQ(CountMatches(1, 5000), 5000);
   CarryAndRecover();
   EXPECT_EQ(CountMatches(4901, 5000), 100);
   EXPECT_EQ(CountMatches(10'000, 11'000), 0);
+}
+
+TEST_F(CarriedOriginsTest, AcknowledgedPartOfTheLastPipelineIsKept) {
+  AddWrites(1000);
+  table_.ApplyReport(table_.GetConnections().at(1),
+                     {.connection_id = 1, .acknowledged_sequence = 1000, .pipeline_sequence = 1});
+  const std::string acknowledgements = table_.FinishInterval(kNow);
+  CarryAndRecover();
+  EXPECT_EQ(CountMatches(1, 1000), 1000);
+  Recover(log_ + acknowledgements);
+  CarryAndRecover();
+  EXPECT_EQ(CountMatches(1, 1000), 1000);
 }
 
 }  // namespace
