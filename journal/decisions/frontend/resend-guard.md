@@ -107,7 +107,7 @@ other, their rate would be one per round trip; so a resend within that time, of 
 ## The resulting rules in 0.4.0
 
 Later changes: [pipelines](../../bugs/frontend/node-interrupts-a-pipeline.md), [proxies](../../bugs/frontend/proxy-hides-a-client-timeout.md),
-[idle resets](../../bugs/frontend/idle-reset-looks-like-a-lost-reply.md), [probes](../../bugs/frontend/native-write-closes-a-probed-connection.md)
+[probes](../../bugs/frontend/native-write-closes-a-probed-connection.md)
 and [restarts](../../bugs/frontend/restarts-summarize-every-write.md).
 
 ### What a client sees
