@@ -19,7 +19,10 @@ is refused if its version's import ended after its query.
 |---|---|
 | Only a start version in each command, checked against the name's last change | Needs a version per name, also for forgotten tables. A retry would still not learn the first outcome. |
 | Limiting the results by their encoded size | The size includes the error message. Rewording one would change what a replayed batch evicts, and replicas could then disagree. |
+| Keeping the table's record in the result of a drop | On a full file system, the results of some thousand drops would outgrow the space that the catalog's file reserves. No client read it. |
 | Deriving a publication's reply from the current tables, as before | A late retry saw a rollback or a drop, and reported a conflict for a publication that had taken effect. The end of a publication now updates its stored result. |
+
+At first, the reply to a publication had the version of its command, not that of its switch. The simulator's next publication started from it and always conflicted, which hid the planted bug `publish_ignores_condition`.
 
 **Cost.** One more query per command, about 0.3 ms beside two commits in etcd. Up to about 1 MiB of memory and typically 150 KiB in the snapshot. Batches have a new command and snapshots a
 new section; see [the rollback](rollback-skips-catalog-commands.md).

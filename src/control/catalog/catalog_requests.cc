@@ -103,9 +103,11 @@ std::optional<CatalogReply> CatalogRequests::AdvanceCommand(uint64_t request_id,
     if (result->reply.status == CatalogStatus::kExpired && !change.identity.trailer) {
       result->reply.status = CatalogStatus::kUnavailable;
     }
-    const bool is_due = catalog.GetBarrierVersion() >= result->awaited_barrier_version ||
-                        SLOTKV_PLANTED_BUG("reply_before_barrier");
-    return is_due && result->freeze_version == 0 ? std::optional(result->reply) : std::nullopt;
+    if (!result->IsDue(catalog.GetBarrierVersion())) return std::nullopt;
+    CatalogReply reply = result->reply;
+    // A publication takes effect at its switch, and a later command may start from this version.
+    reply.version = std::max(reply.version, result->awaited_barrier_version);
+    return reply;
   }
   const Instant now = context_.loop.GetTime();
   const NodeId controller = context_.map->controller.node;

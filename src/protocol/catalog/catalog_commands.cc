@@ -50,8 +50,8 @@ CommandResult ExecuteDrop(const DropTable& command, bool is_version_drop, Catalo
     catalog.MarkTableDropping(command.table_id);
   }
   catalog.SetMaxDeleteRate(command.table_id, command.max_delete_rate);
-  const TableRecord& dropped = *catalog.FindTable(command.table_id);
-  return {.reply = {.tables = {dropped}}, .awaited_barrier_version = dropped.drop_version};
+  // The result is stored, and must fit the space that the catalog's file has on a full disk.
+  return {.awaited_barrier_version = catalog.FindTable(command.table_id)->drop_version};
 }
 
 CommandResult ExecuteCommand(const DropTable& command, Catalog& catalog) {

@@ -200,7 +200,7 @@ struct CreateTable {
   TableId last_table_id = 0;
 };
 
-// Ends the table's jobs and returns the table, after a barrier. kNotFound if it has no record.
+// Ends the table's jobs, and replies after a barrier. kNotFound if it has no record.
 // kConflict unless it is published, and either importing or the only served version of its name.
 struct DropTable {
   static auto GetFields(auto& self) { return std::tie(self.table_id, self.max_delete_rate); }

@@ -2,7 +2,14 @@
 
 #include <algorithm>
 
+#include "base/instrumentation.h"
+
 namespace slotkv::protocol {
+
+bool CommandResult::IsDue(CatalogVersion barrier_version) const {
+  return freeze_version == 0 &&
+         (barrier_version >= awaited_barrier_version || SLOTKV_PLANTED_BUG("reply_before_barrier"));
+}
 
 bool RequestLog::BuildIndex() {
   CatalogVersion previous_version = 0;

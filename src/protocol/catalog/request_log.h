@@ -22,6 +22,8 @@ struct CommandResult {
                     self.awaited_barrier_version, self.freeze_version);
   }
   bool operator==(const CommandResult& other) const { return GetFields(*this) == GetFields(other); }
+  // Returns whether `reply` may be sent, given Catalog::GetBarrierVersion().
+  bool IsDue(CatalogVersion barrier_version) const;
 
   CatalogReply reply;
   // If not zero, the reply waits until Catalog::GetBarrierVersion() has reached this version.

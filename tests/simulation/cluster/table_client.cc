@@ -123,7 +123,10 @@ void TableClient::ExecuteRowRequest(const RowRequest& request, RowCallback on_re
 void TableClient::ExecuteCatalogRequest(const CatalogRequest& request, CatalogCallback on_reply) {
   const protocol::RequestIdentity identity{context_.random.DrawBetween(1, INT64_MAX),
                                            known_version_};
-  RepeatAttempts(AddIdentity(request, identity), std::move(on_reply));
+  // Without an identity, only the command's own rules make its retries safe.
+  const bool has_identity = context_.random.DrawBool(0.5);
+  RepeatAttempts(AddIdentity(request, has_identity ? std::optional(identity) : std::nullopt),
+                 std::move(on_reply));
 }
 
 void TableClient::RepeatAttempts(const protocol::CatalogRequest& request,

@@ -147,6 +147,23 @@ TEST_F(CatalogReplicaTest, StoresDropsOnAFullFileSystem) {
   }
 }
 
+TEST_F(CatalogReplicaTest, StoresTheResultsOfManyDropsOnAFullFileSystem) {
+  constexpr protocol::TableId kTableCount = 3000;
+  for (protocol::TableId table_id = 1; table_id <= kTableCount; ++table_id) {
+    expected_.AddTable({table_id, {std::to_string(table_id) + std::string(120, 'x'), {}, 1}});
+  }
+  expected_.SetVersion(1);
+  head_.batch = {{1, 1}, {1, 1}};
+  replica_->SetHead(head_);
+  ASSERT_TRUE(replica_->InstallSnapshot(head_.GetStamp(), expected_.Encode()));
+  ASSERT_TRUE(StoreHead());
+  machine_.GetDisk().GetConditions().capacity_bytes = machine_.GetDisk().GetAllocatedBytes();
+  for (protocol::TableId table_id = 1; table_id <= kTableCount; ++table_id) {
+    AdvanceHead(protocol::DropTable{table_id});
+    ASSERT_TRUE(StoreHead()) << table_id;
+  }
+}
+
 TEST_F(CatalogReplicaTest, StoresTheFirstTableOnAFullFileSystem) {
   world_.RunFor(1s);
   machine_.GetDisk().GetConditions().capacity_bytes = machine_.GetDisk().GetAllocatedBytes();

@@ -30,9 +30,7 @@ class VersionRulesTest : public testing::Test {
   // Returns nullopt until the reply to a command of StartPublication() is due.
   std::optional<CatalogReply> FindPublicationReply(const Publish& command) const {
     const CommandResult result = catalog_.GetRequests().FindResult({command.start_version}).value();
-    const bool is_due = result.freeze_version == 0 &&
-                        result.awaited_barrier_version <= catalog_.GetBarrierVersion();
-    return is_due ? std::optional(result.reply) : std::nullopt;
+    return result.IsDue(catalog_.GetBarrierVersion()) ? std::optional(result.reply) : std::nullopt;
   }
   KeyStatus CheckWrite(TableId table_id) {
     return TableView(catalog_, 0).CheckWrite(EncodeRowKeyPrefix(table_id));
