@@ -99,18 +99,42 @@ void SlotTable::RemoveFirstEntry(SlotState& state) {
 void SlotTable::DiscardEntries(SlotState& state, Sequence first_sequence) {
   if (state.GetLastSequence() < first_sequence) return;
   max_discarded_id_ = std::max(max_discarded_id_, state.entries.back()->id);
-  Sequence& max_sequence = max_discarded_sequences_[state.slot];
-  max_sequence = std::max(max_sequence, state.GetLastSequence());
   while (state.GetLastSequence() >= first_sequence) {
+    RecordDiscard(state.slot, state.entries.back()->position);
     ReleaseEntry(std::move(state.entries.back()));
     state.entries.pop_back();
   }
   state.durable_count = std::min<size_t>(state.durable_count, state.GetUncommitted().size());
 }
 
+void SlotTable::RecordDiscard(SlotId slot, LogPosition position) {
+  auto& [ranges, max_forgotten_sequence] = discards_[slot];
+  if (!ranges.empty() &&
+      ranges.back().first == LogPosition{position.epoch, position.sequence + 1}) {
+    ranges.back().first = position;
+    return;
+  }
+  if (ranges.size() == Discards::kMaxRangeCount) {
+    max_forgotten_sequence = std::max(max_forgotten_sequence, ranges.front().last_sequence);
+    ranges.erase(ranges.begin());
+  }
+  ranges.push_back({position, position.sequence});
+}
+
+bool SlotTable::MayBeDiscarded(SlotId slot, LogPosition position) const {
+  const auto entry = discards_.find(slot);
+  return entry != discards_.end() &&
+         (position.sequence <= entry->second.max_forgotten_sequence ||
+          std::ranges::any_of(entry->second.ranges, [position](const Discards::Range& range) {
+            return position.epoch == range.first.epoch &&
+                   position.sequence >= range.first.sequence &&
+                   position.sequence <= range.last_sequence;
+          }));
+}
+
 void SlotTable::ResetLog(SlotState& state, ReplicaGeneration generation, LogPosition committed) {
   DiscardEntries(state, state.committed.sequence + 1);
-  max_discarded_sequences_.erase(state.slot);
+  discards_.erase(state.slot);
   state.generation = generation;
   state.committed = committed;
   GetRetainedChain(state) = {};

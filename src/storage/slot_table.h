@@ -147,15 +147,26 @@ class SlotTable {
   void DiscardEntries(SlotState& state, Sequence first_sequence);
   // No entry with a higher ID has been discarded.
   uint64_t GetMaxDiscardedId() const { return max_discarded_id_; }
-  // Since recovery, no entry of the slot's generation with a higher sequence has been discarded.
-  Sequence GetMaxDiscardedSequence(SlotId slot) const {
-    const auto entry = max_discarded_sequences_.find(slot);
-    return entry == max_discarded_sequences_.end() ? 0 : entry->second;
-  }
+  // Returns true if the slot's generation has discarded an entry at `position` since recovery.
+  // After many discards, it also returns true for the entries that precede the oldest of those.
+  bool MayBeDiscarded(SlotId slot, LogPosition position) const;
   // Gives the slot an empty log.
   void ResetLog(SlotState& state, ReplicaGeneration generation, LogPosition committed);
 
  private:
+  struct Discards {
+    // Consecutive entries of one epoch.
+    struct Range {
+      LogPosition first;
+      Sequence last_sequence;
+    };
+    static constexpr size_t kMaxRangeCount = 8;
+
+    std::vector<Range> ranges;
+    Sequence max_forgotten_sequence = 0;  // Of the ranges that have exceeded the limit.
+  };
+
+  void RecordDiscard(SlotId slot, LogPosition position);
   // Returns `slot` divided by the number of partitions.
   size_t GetStateIndex(SlotId slot) const { return slot * partition_count_reciprocal_ >> 32; }
   void CreateState(SlotId slot);
@@ -175,7 +186,7 @@ class SlotTable {
   std::vector<LoggedClock> clocks_;      // Indexed like `states_`, once any slot has a clock.
   size_t clock_count_ = 0;
   uint64_t max_discarded_id_ = 0;
-  absl::flat_hash_map<SlotId, Sequence> max_discarded_sequences_;
+  absl::flat_hash_map<SlotId, Discards> discards_;
 };
 
 }  // namespace slotkv::storage

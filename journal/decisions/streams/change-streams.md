@@ -11,7 +11,7 @@ A consumer must cost the put path nothing, and must hold neither writers nor dis
 |---|---|
 | Push from the commit path, as to a learner | Not built. It needs state and buffers per consumer, a check per commit, and still a way to read the log. |
 | Pull per slot from the retained log (`SlotFetch`) | Exact, and proportional to the changes. But each entry is a random read, and a node retains only about 1,300 entries per MiB of memory: under an hour at the fleet's rate, and seconds under saturating writes on a small node. |
-| Pull a partition's log sequentially (`LogFetch`) | Reaches back to the cleaner, at the disk's sequential rate. But it omits entries that span group commits, precede a restart or reuse a discarded sequence, and it reads other slots' entries too. |
+| Pull a partition's log sequentially (`LogFetch`) | Reaches back to the cleaner, at the disk's sequential rate. But it omits entries that precede a restart, and it reads other slots' entries too. |
 | **Both** | Chosen. A fetch is sequential while the remaining log has at least one needed entry per 16 KiB. That threshold is an estimate, not a measurement. |
 
 `SlotRead::AddEntry()` accepts only the next sequence, with the cursor's epoch as its predecessor and no epoch above the leader's. The choice of replica and method therefore affects only speed.

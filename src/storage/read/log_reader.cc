@@ -3,6 +3,15 @@
 #include <algorithm>
 
 namespace slotkv::storage {
+namespace {
+
+// Makes `entry` refer to new elements of `copies`.
+void CopyContents(protocol::LogEntry& entry, std::deque<std::string>& copies) {
+  entry.mutations = copies.emplace_back(entry.mutations);
+  entry.absorbed_requests = copies.emplace_back(entry.absorbed_requests);
+}
+
+}  // namespace
 
 void LogReader::Start() {
   if (segments_.unsealed_log.empty()) {
@@ -37,12 +46,28 @@ uint64_t LogReader::CountLogBytes(LogCursor cursor) const {
 
 void LogReader::ReadLog(LogCursor cursor, IoClass io_class, Partition::LogCallback on_done) {
   cursor.address -= cursor.address % context_.geometry.block_bytes;  // A client may supply it.
-  auto owner = std::make_unique<Read>(Read{cursor, std::move(on_done)});
+  SubmitRead(std::make_unique<Read>(Read{cursor, std::move(on_done)}), io_class);
+}
+
+void LogReader::SubmitRead(std::unique_ptr<Read> owner, IoClass io_class) {
   Read& read = *owner;
-  reader_.Submit({io_class, [this, &read] { return SelectLocations(read); },
-                  [this, owner = std::move(owner)](std::span<const std::span<char>> results) {
-                    FinishRead(*owner, results.empty() ? std::span<char>() : results.front());
-                  }});
+  auto on_read = [this, io_class, &read,
+                  owner = std::move(owner)](std::span<const std::span<char>> results) mutable {
+    const std::span<char> bytes = results.empty() ? std::span<char>() : results.front();
+    if (bytes.empty() && !read.result) return read.on_done({});
+    ParseBatches(read, bytes);
+    const bool is_first_extent = !read.result;
+    if (is_first_extent) read.result = {{}, read.cursor, bytes.size()};
+    if (bytes.empty() || !read.partial_entry) {
+      read.result->entries = read.entries;
+      return read.on_done(*read.result);
+    }
+    if (is_first_extent) {
+      for (auto& [slot, entry] : read.entries) CopyContents(entry, read.copies);
+    }
+    SubmitRead(std::move(owner), io_class);
+  };
+  reader_.Submit({io_class, [this, &read] { return SelectLocations(read); }, std::move(on_read)});
 }
 
 uint32_t LogReader::CountRemainingBytes(SegmentIndex index, LogCursor cursor) const {
@@ -73,10 +98,9 @@ std::vector<Location> LogReader::SelectLocations(Read& read) const {
   return {{read.offset, std::min(size, remaining_bytes)}};
 }
 
-void LogReader::FinishRead(Read& read, std::span<char> bytes) const {
-  if (bytes.empty()) return read.on_done({});
+void LogReader::ParseBatches(Read& read, std::span<char> bytes) const {
   const uint32_t block_bytes = context_.geometry.block_bytes;
-  std::vector<SlotEntry> entries;
+  std::optional<PartialEntry>& partial = read.partial_entry;
   size_t offset = 0;
   uint32_t next_batch_bytes = 0;
   while (offset < bytes.size()) {
@@ -91,37 +115,56 @@ void LogReader::FinishRead(Read& read, std::span<char> bytes) const {
       break;
     }
     if (header && GetBatchFrames(remainder, *header)) {
+      // A corrupt batch or a cleaned segment may have had a fragment.
+      if (partial && partial->end_address != header->previous_end) partial.reset();
       CollectEntries(bytes.subspan(offset + sizeof(BatchHeader), header->frames_bytes),
-                     salt.Advance(sizeof(BatchHeader)), entries);
+                     salt.Advance(sizeof(BatchHeader)), read);
+      if (partial) partial->end_address = read.cursor.address + offset + size;
     } else if (header) {
       context_.on_corrupt_bytes(salt.offset);
     }
     offset += std::min<size_t>(size, remainder.size());
   }
-  read.on_done({entries, {read.cursor.address + offset, next_batch_bytes}, bytes.size()});
+  read.cursor = {read.cursor.address + offset, next_batch_bytes};
 }
 
-void LogReader::CollectEntries(std::span<char> frames, Salt salt,
-                               std::vector<SlotEntry>& entries) const {
+void LogReader::CollectEntries(std::span<char> frames, Salt salt, Read& read) const {
+  std::optional<PartialEntry>& partial = read.partial_entry;
   for (std::string_view remainder(frames.data(), frames.size()); !remainder.empty();) {
     const size_t offset = frames.size() - remainder.size();
     const std::optional<Frame> frame = ConsumeFrame(remainder, salt.Advance(offset));
-    if (!frame) return;
-    const FrameHeader& header = frame->header;
-    if (!IsCommittedEntry(header.mark)) continue;
-    if (const auto mutations = ExtractMutations(*frame, &frames[offset], salt.Advance(offset))) {
-      entries.push_back({header.mark.slot, frame->MakeEntry(*mutations)});
+    if (!frame) return partial.reset();
+    const SlotMark mark = frame->header.mark;
+    if (mark.type != FrameType::kEntry) continue;
+    const bool is_first = (mark.flags & kFirstFragment) != 0;
+    const bool is_last = (mark.flags & kLastFragment) != 0;
+    if (partial && (is_first || mark.slot != partial->slot || mark.position != partial->position)) {
+      partial.reset();
+    }
+    if (!partial && (!is_first || read.result)) continue;
+    const auto mutations = IsCommittedEntry(mark)
+                               ? ExtractMutations(*frame, &frames[offset], salt.Advance(offset))
+                               : std::nullopt;
+    if (!mutations) {
+      partial.reset();
+    } else if (is_first && is_last) {
+      read.entries.push_back({mark.slot, frame->MakeEntry(*mutations)});
+    } else {
+      if (is_first) partial = {mark.slot, mark.position};
+      partial->mutations.append(*mutations);
+      if (!is_last) continue;
+      read.entries.push_back({mark.slot, frame->MakeEntry(partial->mutations)});
+      CopyContents(read.entries.back().entry, read.copies);
+      partial.reset();
     }
   }
 }
 
 bool LogReader::IsCommittedEntry(const SlotMark& mark) const {
-  constexpr uint8_t kWholeEntry = kFirstFragment | kLastFragment;
   const SlotState* const state = slots_.Find(mark.slot);
-  return mark.type == FrameType::kEntry && (mark.flags & kWholeEntry) == kWholeEntry &&
-         state != nullptr && mark.generation == state->generation &&
+  return state != nullptr && mark.generation == state->generation &&
          mark.position.sequence <= state->committed.sequence &&
-         mark.position.sequence > slots_.GetMaxDiscardedSequence(mark.slot);
+         !slots_.MayBeDiscarded(mark.slot, mark.position);
 }
 
 }  // namespace slotkv::storage

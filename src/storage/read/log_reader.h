@@ -1,5 +1,11 @@
 #pragma once
 
+#include <deque>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
 #include "storage/read/extent_reader.h"
 #include "storage/slot_table.h"
 
@@ -30,19 +36,36 @@ class LogReader {
   void ReadLog(LogCursor cursor, IoClass io_class, Partition::LogCallback on_done);
 
  private:
+  // The fragments so far of an entry that exceeds a batch.
+  struct PartialEntry {
+    SlotId slot;
+    LogPosition position;
+    std::string mutations;
+    LogAddress end_address = 0;  // Of the last batch that was read. The next must follow it.
+  };
+
+  // An entry belongs to the read that has its first fragment. That read continues beyond its extent
+  // only to complete the entry, and the next one skips those fragments.
   struct Read {
     LogCursor cursor;
     Partition::LogCallback on_done;
     uint64_t offset = 0;  // Of the cursor, in the file.
+    std::vector<SlotEntry> entries;
+    std::deque<std::string> copies;  // What `entries` refer to, apart from the present extent.
+    std::optional<PartialEntry> partial_entry;
+    std::optional<LogReadResult> result;  // Of the first extent, without its entries.
   };
+
+  void SubmitRead(std::unique_ptr<Read> owner, IoClass io_class);
 
   // Returns how many durable bytes of the log the segment `index` has from `cursor` on.
   uint32_t CountRemainingBytes(SegmentIndex index, LogCursor cursor) const;
   std::vector<Location> SelectLocations(Read& read) const;
-  void FinishRead(Read& read, std::span<char> bytes) const;
-  // Moves the mutations of each committed entry of `frames` together, and appends it to `entries`.
-  void CollectEntries(std::span<char> frames, Salt salt, std::vector<SlotEntry>& entries) const;
-  // Returns whether the frame with `mark` is a whole entry of its slot's committed log.
+  // Collects the entries of the extent `bytes`, and moves the cursor past its whole batches.
+  void ParseBatches(Read& read, std::span<char> bytes) const;
+  // Moves the mutations of each committed entry of `frames` together, and adds it to `read`.
+  void CollectEntries(std::span<char> frames, Salt salt, Read& read) const;
+  // Returns whether the frame with `mark` is of an entry of its slot's committed log.
   bool IsCommittedEntry(const SlotMark& mark) const;
 
   const PartitionContext& context_;
