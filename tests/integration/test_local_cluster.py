@@ -78,11 +78,22 @@ def test_port_in_use_is_named_and_nothing_starts(cluster, port_offset):
 
 
 @pytest.mark.parametrize("setting", ["memory", "disk"])
-def test_node_that_exits_at_start_is_quoted(cluster, setting):
+def test_refused_setting_of_a_new_cluster_is_quoted_and_not_saved(cluster, setting):
     error = cluster.create(expected_status=1, **{setting: "1MiB"}).stderr
-    assert "exited with status 1" in error
     assert setting in error.split("slotkv-server: ")[1]
+    assert not list(cluster.directory.iterdir())
+    cluster.create()
+
+
+def test_node_that_exits_at_start_is_quoted(cluster):
+    data_path = cluster.directory / "node-0" / "data"
+    data_path.parent.mkdir(parents=True)
+    data_path.write_text("")
+    error = cluster.create(expected_status=1).stderr
+    assert "exited with status 1" in error
+    assert "node-0/data" in error.split("slotkv-server: ")[1]
     assert not any(cluster.get_pids())
+    data_path.unlink()
     cluster.create()
 
 

@@ -72,8 +72,7 @@ void RunStart(const LocalFlags& flags) {
   }
   LocalCluster cluster(layout);
   // The settings are saved even if a node fails or none starts, and every later start uses them.
-  if (is_new ? !settings.server_options.empty() : !flags.overrides.empty())
-    cluster.CheckNodeSettings();
+  if (!flags.overrides.empty()) cluster.CheckNodeSettings();
   const std::set<int> nodes = cluster.Start(GetDeadline(flags.timeout_seconds));
   fmt::print(
       "{} nodes are healthy. Connect with --seed {}{}\n", nodes.size(),

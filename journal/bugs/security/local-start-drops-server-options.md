@@ -7,6 +7,6 @@
 **Cause.** The flag's list replaced the saved list.
 
 **Fix.** Options merge by key, and `KEY=` removes one. A misspelled key would then stay saved for ever, and `start --disk` on a running cluster already saved a size with which no node starts.
-So `start` runs `slotkv-server --check-config` for each node before it saves changed settings. Restoring the old settings after any failure was rejected: a first start that timed out would lose its password.
+So `start` runs `slotkv-server --check-config` for each node before it saves settings. An independent model tester found that the first `start` still skipped that check. Restoring the old settings after any failure was rejected: a first start that timed out would lose its password.
 
 **Tests.** `test_server_options_are_merged_by_key` and `test_refused_setting_is_not_saved`.
