@@ -32,11 +32,15 @@ enum class FrameType : uint8_t {
   kResults = 131,       // Body: `item_count` times a ResultHeader and its payload.
   kError = 132,         // Body: an ErrorCode and a message. Nothing of the request took effect.
   kCatalogReply = 133,  // Body: a CatalogReply.
+  kKeepAlive = 134,     // No body, and no request. See kKeepAliveFlag.
 };
 
 // FrameHeader::flags. Of kHelloReply: the node accepts this flag. Of kGet and kGetWithExpiry: a
 // follower may answer. Of kGetRoutes: the routing table is to include the followers.
 inline constexpr uint8_t kFollowerReadsFlag = 1;
+// Of kHello: while the node does not read this connection, it sends kKeepAlive at this interval.
+inline constexpr uint8_t kKeepAliveFlag = 1;
+inline constexpr Duration kKeepAliveInterval = std::chrono::milliseconds(400);
 // Of a get, write or scan: the body begins with a RequestTiming.
 inline constexpr uint8_t kTimingFlag = 2;
 // Of kResults: the node has nearly all of its values in memory, also those that it only follows,

@@ -40,6 +40,7 @@ std::optional<FrameError> CheckRequestHeader(const FrameHeader& header) {
   const bool is_catalog_request = IsCatalogRequest(header.type);
   const int valid_flags =
       (may_use_followers ? kFollowerReadsFlag : 0) |
+      (header.type == FrameType::kHello ? kKeepAliveFlag : 0) |
       (is_get ? kHedgingFlag | kLeaderlessFlag | kClockFlag | kRepeatedGetFlag | kRowKeysFlag : 0) |
       (header.type >= FrameType::kGet && !is_catalog_request ? kTimingFlag : 0);
   const int valid_write_flags =

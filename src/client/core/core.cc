@@ -40,7 +40,7 @@ bool Core::Submit(const Batch& batch, BatchObserver& observer) {
   if (call.IsGet()) read_router_.RouteGets(call, now);
   RouteItems(call, now);
   if (call.IsGet()) clock_verifier_.BeginCheck(call, now);
-  ScheduleTimer(std::min({call.deadline, now + kStallTime, call.hedge.time}));
+  ScheduleTimer(std::min({call.deadline, GetWithdrawalTime(call), call.hedge.time}));
   if (read_router_.TakeRefreshRequest(now)) RefreshFollowers();
   SendRequests(now);
   return true;
@@ -67,6 +67,7 @@ void Core::HandleTimers() {
     if (call.IsCatalogRequest()) RerouteCatalogRequest(call, now);
     ContinueClockCheck(call, now);
     ScheduleTimer(call.clock_check.time);
+    if (now < GetWithdrawalTime(call)) ScheduleTimer(GetWithdrawalTime(call));
     if (now >= call.hedge.time) read_router_.HedgeGets(call, now);
     ScheduleTimer(call.hedge.time);
     if (!call.unrouted_items.empty() && now >= call.retry_time) RouteItems(call, now);
@@ -148,11 +149,19 @@ void Core::OnCallFinished(Call& call) {
   ScheduleTimer(call.clock_check.time);
 }
 
+// The timeout discards unverified results, so half of it remains to repeat them.
+Instant Core::GetWithdrawalTime(const Call& call) {
+  constexpr Duration kMinDelay = std::chrono::milliseconds(5);
+  if (!call.clock_check.claim) return call.start_time + kStallTime;
+  const Duration timeout = std::max(call.deadline, call.start_time) - call.start_time;
+  return call.start_time + std::clamp(timeout / 2, kMinDelay, kStallTime);
+}
+
 void Core::ContinueClockCheck(Call& call, Instant now) {
   const bool has_revoked_results =
       now >= call.clock_check.time
           ? clock_verifier_.ContinueCheck(call, now)
-          : now >= call.start_time + kStallTime && clock_verifier_.WithdrawUnprovenClaim(call);
+          : now >= GetWithdrawalTime(call) && clock_verifier_.WithdrawUnprovenClaim(call);
   if (!has_revoked_results) return;
   read_router_.RouteGets(call, now);
   RouteItems(call, now);

@@ -104,6 +104,8 @@ class Core final : private LinkObserver {
   // Lets another node answer the catalog request of `call` if its present one is unresponsive.
   void RerouteCatalogRequest(Call& call, Instant now);
   // Runs the timer of `clock_verifier_`, and routes the items whose results it revokes.
+  // Returns when an unfinished get stops waiting for the witnesses of its results.
+  static Instant GetWithdrawalTime(const Call& call);
   void ContinueClockCheck(Call& call, Instant now);
   // Notifies the observer of `call`, and returns the call to the pool.
   void ReleaseCall(Call& call);

@@ -146,7 +146,8 @@ void NodeLink::Connect(Instant now) {
   if (relay != nullptr) {
     QueueControlFrame({.magic = protocol::kTunnelMagic, .tag = node_}, context_.password);
   }
-  QueueControlFrame({.type = FrameType::kHello}, context_.password);
+  QueueControlFrame({.type = FrameType::kHello, .flags = protocol::kKeepAliveFlag},
+                    context_.password);
 }
 
 void NodeLink::HandleTimers(Instant now) {
@@ -290,6 +291,8 @@ bool NodeLink::HandleFrame(const FrameHeader& header, std::string_view body) {
   switch (header.type) {
     case FrameType::kResults:
       return HandleResults(header, body);
+    case FrameType::kKeepAlive:
+      return body.empty();
     case FrameType::kHelloReply:
       return HandleHelloReply(header.flags, body);
     case FrameType::kRoutes:
@@ -565,10 +568,18 @@ void NodeLink::Fail(std::string problem) {
 }
 
 void NodeLink::Reject(Status status, std::string problem) {
-  const bool may_concern_relay = tunnel_.UsesTunnel() && !is_established_;
+  const bool was_established = is_established_;
+  const bool may_concern_relay = tunnel_.UsesTunnel() && !was_established;
   Fail(std::move(problem));
   if (may_concern_relay) return;
-  is_rejected_ = true;
+  const Instant now = context_.environment.GetTime();
+  if (!std::exchange(is_rejected_, true)) rejection_time_ = now;
+  // Another service may have the address of a node that has failed. The items stay queued, which
+  // makes the core ask the other nodes for their routing table, unless those refuse too.
+  if (!was_established && now < rejection_time_ + kRejectionDelay &&
+      context_.observer.DrawRelay(*this) != nullptr) {
+    return;
+  }
   requests_.RemoveItems([&](Call& call, ItemIndex index) {
     if (context_.observer.IsLeader(*this, call.GetSlot(index))) {
       FinishItem(call, index, status);

@@ -81,6 +81,8 @@ class NodeLink final : private ConnectionHandler {
   static constexpr size_t kMinSlowRequestBytes = 64 * kKiB;
   static constexpr Duration kMaxSlowLinkTimeout = std::chrono::seconds(256);
   static constexpr Duration kSlowLinkPeriod = std::chrono::minutes(10);
+  // The slots of a node that has failed have other leaders by then.
+  static constexpr Duration kRejectionDelay = std::chrono::seconds(2);
   static constexpr Duration kMaxReconnectDelay = std::chrono::milliseconds(200);
 
   NodeLink(std::string address, LinkContext& context);
@@ -222,6 +224,7 @@ class NodeLink final : private ConnectionHandler {
 
   uint32_t failure_count_ = 0;
   Instant reconnect_time_ = Instant::min();
+  Instant rejection_time_;  // Of the first refusal since the last handshake.
   bool is_rejected_ = false;
   bool is_of_other_cluster_ = false;
   std::string problem_;

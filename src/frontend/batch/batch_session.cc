@@ -85,7 +85,23 @@ size_t BatchSession::ProcessInput(std::string_view input) {
     remaining_bytes_ -= size;
     offset += size;
   }
+  if (!connection_.IsRunning() && connection_.GetStall() != Stall::kYield) ScheduleKeepAlive();
   return offset;
+}
+
+void BatchSession::ScheduleKeepAlive() {
+  if (!connection_.GetClient().expects_keep_alive) return;
+  if (keep_alive_timer_ == nullptr) {
+    keep_alive_timer_ = core_.GetLoop().CreateTimer([this] {
+      if (!connection_.IsOpen() || connection_.IsRunning()) return;
+      if (io::Stream& stream = connection_.GetStream(); stream.GetOutputBytes() == 0) {
+        stream.Write(AsBytes(FrameHeader{.type = FrameType::kKeepAlive}));
+        stream.Flush();
+      }
+      keep_alive_timer_->Start(protocol::kKeepAliveInterval);
+    });
+  }
+  keep_alive_timer_->StartIfInactive(protocol::kKeepAliveInterval);
 }
 
 void BatchSession::RefuseRequest(Refusal refusal) {
@@ -543,6 +559,7 @@ void BatchSession::ExecuteHello(std::string_view password) {
                                                        : ErrorCode::kWrongCluster,
                        std::string(status.message())});
   }
+  connection_.GetClient().expects_keep_alive = (header_.flags & protocol::kKeepAliveFlag) != 0;
   const protocol::HelloReply reply{
       core_.GetRequestTimeMs(), core_.GetMap().version,
       static_cast<uint64_t>(connection_.GetArrivalTime().time_since_epoch().count())};

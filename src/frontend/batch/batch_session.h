@@ -35,6 +35,9 @@ class BatchSession final : public Session {
   // Answers get or scan items with kUnavailable.
   size_t RefuseReads(std::string_view items);
   bool HasFrameExpired() const;
+  // A client cannot tell a node that does not read its requests from a dead link. It would send
+  // them again, when the slot may have forgotten their IDs.
+  void ScheduleKeepAlive();
   // Fails the frame of `header_`, and returns false, unless `credential` permits all of its items.
   bool AuthorizeFrame(const NamedCredential& credential, std::string_view body);
 
@@ -98,6 +101,7 @@ class BatchSession final : public Session {
   bool reports_time_ = false;                                 // See protocol::kClockFlag.
   absl::flat_hash_map<uint32_t, uint32_t> operation_counts_;  // Not done yet, by tag.
   ReplyQueue results_;                                        // Done, and waiting to share a frame.
+  std::unique_ptr<io::Timer> keep_alive_timer_;
 };
 
 }  // namespace slotkv::frontend

@@ -168,6 +168,18 @@ TEST_F(ClockVerifierTest, StalledGetRepeatsItsUnverifiedResultsWithoutAClaim) {
   EXPECT_EQ(items_[1].status, Status::kTimeout);
 }
 
+TEST_F(ClockVerifierTest, ShortTimeoutKeepsTheResultOfALeaderWhoseWitnessIsSilent) {
+  StartCore(3, FollowerReads::kOff);
+  AnswerRequest(SubmitGets({0, 1}, 100ms).at(0));
+  const Requests repetitions = AdvanceTime(50ms);
+  ASSERT_THAT(repetitions, testing::Not(IsEmpty()));
+  AnswerRequest(repetitions[0], "new");
+  AdvanceTime(50ms);
+  ASSERT_TRUE(IsCallDone());
+  EXPECT_EQ(items_[0].GetValue(), "new");
+  EXPECT_EQ(items_[1].status, Status::kTimeout);
+}
+
 TEST_F(ClockVerifierTest, ManyConcurrentGetsUseConfirmationsUnlessTheyAreLeaderless) {
   StartCore(3);
   std::vector<GetItem> items(2 * ClockVerifier::kMaxProbingCallCount, {.key = "b"});  // Of node 0.

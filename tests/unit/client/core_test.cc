@@ -504,6 +504,44 @@ TEST_F(CoreTest, OnlyAFinalRefusalDecidesAnEarlierAttempt) {
   }
 }
 
+TEST_F(CoreTest, KeepAliveFramesKeepASilentConnectionOpen) {
+  WriteItem item{"b", "value"};
+  SubmitWrites({&item, 1});
+  const RequestFrame request = WaitForRequest("n0");
+  for (int count = 0; count < 20; ++count) {
+    AdvanceTime(protocol::kKeepAliveInterval);
+    Deliver("n0", EncodeFrame(FrameType::kKeepAlive, ""));
+  }
+  Deliver("n0", EncodeResult(request.header.tag, 0, KeyStatus::kOk));
+  EXPECT_EQ(completions_.count, 1);
+  EXPECT_EQ(item.status, Status::kOk);
+}
+
+TEST_F(CoreTest, RefusalAtTheAddressOfAFormerLeaderFailsNoItem) {
+  WriteItem item{"a", "value"};
+  SubmitWrites({&item, 1});
+  ASSERT_TRUE(environment_.TakeFrame("n1"));
+  Deliver("n1", EncodeError(0, ErrorCode::kUnauthenticated, "wrong password"));
+  EXPECT_EQ(completions_.count, 0);
+  routes_ = EncodeRoutes(6, addresses_, {0, 0});
+  AnswerRequest("n0", KeyStatus::kOk);
+  EXPECT_EQ(completions_.count, 1);
+  EXPECT_EQ(item.status, Status::kOk);
+}
+
+TEST_F(CoreTest, LastingRefusalOfALeaderFailsItsItems) {
+  WriteItem item{"a", "value"};
+  SubmitWrites({&item, 1});
+  for (int count = 0; count < 250 && completions_.count == 0; ++count) {
+    if (environment_.TakeFrame("n1")) {
+      Deliver("n1", EncodeError(0, ErrorCode::kUnauthenticated, "wrong password"));
+    }
+    for (const char* const address : {"n0", "n2"}) FindRequest(address);
+    AdvanceTime(milliseconds(10));
+  }
+  EXPECT_EQ(item.status, Status::kUnauthenticated);
+}
+
 TEST_F(CoreTest, RetriesOverloadButNotOtherErrors) {
   WriteItem item{"b", "value"};
   SubmitWrites({&item, 1});

@@ -403,6 +403,25 @@ TEST_P(LimitsTest, FullWriteWindowDoesNotPauseReadsBehindAFewWrites) {
   EXPECT_EQ(client.ReadResults(4, 5000).at(4999).status, KeyStatus::kOk);
 }
 
+TEST_P(LimitsTest, PausedConnectionGetsKeepAliveFrames) {
+  GetNode().are_writes_paused = true;
+  const std::string value(512, 'v');
+  for (int index = 0; index < 6; ++index) {
+    Connect().Send(RepeatString(EncodeCommand({"SET", "bulk", value}), 5000));
+  }
+  world_.RunFor(100ms);
+  TestClient& client = Connect();
+  client.Send(std::string(AsBytes(protocol::FrameHeader{.type = protocol::FrameType::kHello,
+                                                        .flags = protocol::kKeepAliveFlag})));
+  ASSERT_EQ(client.ReadFrame().header.type, protocol::FrameType::kHelloReply);
+  client.Send(EncodeWrites(2, {5000, {MutationType::kPut, "b", "1"}}));
+  for (int count = 0; count < 3; ++count) {
+    const Instant start_time = world_.GetTime();
+    ASSERT_EQ(client.ReadFrame().header.type, protocol::FrameType::kKeepAlive);
+    EXPECT_LT(world_.GetTime() - start_time, 500ms);
+  }
+}
+
 TEST_P(LimitsTest, LowPriorityWritesAreThrottledOnlyBesideLookups) {
   FakeNode& node = GetNode();
   constexpr size_t kWriteCount = 200;
