@@ -8,6 +8,7 @@
 
 **Fix.** The read that finds an entry's first fragment continues until it has the last, and returns the cursor of its first extent, so cursors need no state. It gives the entry up unless each batch names the end of the previous one.
 Otherwise a corrupt batch or a cleaned segment could silently remove mutations from its middle.
+The first version failed the storage model: a slot can be replaced by a copy between the extents. The entries are now checked again at the end.
 
 **Cost.** The later fragments are read twice, and such a read holds the entry in memory twice.
 

@@ -59,11 +59,16 @@ void LogReader::SubmitRead(std::unique_ptr<Read> owner, IoClass io_class) {
     const bool is_first_extent = !read.result;
     if (is_first_extent) read.result = {{}, read.cursor, bytes.size()};
     if (bytes.empty() || !read.partial_entry) {
-      read.result->entries = read.entries;
+      // A slot may have got other contents since the first extent.
+      std::vector<SlotEntry> entries;
+      for (const auto& [mark, entry] : read.entries) {
+        if (is_first_extent || IsCommittedEntry(mark)) entries.push_back({mark.slot, entry});
+      }
+      read.result->entries = entries;
       return read.on_done(*read.result);
     }
     if (is_first_extent) {
-      for (auto& [slot, entry] : read.entries) CopyContents(entry, read.copies);
+      for (auto& [mark, entry] : read.entries) CopyContents(entry, read.copies);
     }
     SubmitRead(std::move(owner), io_class);
   };
@@ -148,13 +153,13 @@ void LogReader::CollectEntries(std::span<char> frames, Salt salt, Read& read) co
     if (!mutations) {
       partial.reset();
     } else if (is_first && is_last) {
-      read.entries.push_back({mark.slot, frame->MakeEntry(*mutations)});
+      read.entries.emplace_back(mark, frame->MakeEntry(*mutations));
     } else {
       if (is_first) partial = {mark.slot, mark.position};
       partial->mutations.append(*mutations);
       if (!is_last) continue;
-      read.entries.push_back({mark.slot, frame->MakeEntry(partial->mutations)});
-      CopyContents(read.entries.back().entry, read.copies);
+      read.entries.emplace_back(mark, frame->MakeEntry(partial->mutations));
+      CopyContents(read.entries.back().second, read.copies);
       partial.reset();
     }
   }

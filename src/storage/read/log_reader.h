@@ -50,7 +50,7 @@ class LogReader {
     LogCursor cursor;
     Partition::LogCallback on_done;
     uint64_t offset = 0;  // Of the cursor, in the file.
-    std::vector<SlotEntry> entries;
+    std::vector<std::pair<SlotMark, protocol::LogEntry>> entries;
     std::deque<std::string> copies;  // What `entries` refer to, apart from the present extent.
     std::optional<PartialEntry> partial_entry;
     std::optional<LogReadResult> result;  // Of the first extent, without its entries.
