@@ -85,11 +85,12 @@ size_t BatchSession::ProcessInput(std::string_view input) {
     remaining_bytes_ -= size;
     offset += size;
   }
-  if (!connection_.IsRunning() && connection_.GetStall() != Stall::kYield) ScheduleKeepAlive();
   return offset;
 }
 
-void BatchSession::ScheduleKeepAlive() {
+// A client cannot tell a node that does not read its requests from a dead link. It would send them
+// again, when the slot may have forgotten their IDs.
+void BatchSession::OnInputPaused() {
   if (!connection_.GetClient().expects_keep_alive) return;
   if (keep_alive_timer_ == nullptr) {
     keep_alive_timer_ = core_.GetLoop().CreateTimer([this] {

@@ -20,6 +20,7 @@ class BatchSession final : public Session {
   void OnOperationDone(Operation& operation) override;
   void OnWritePartsDone(PendingWrite& write, WritePartSet parts) override;
   void FlushResults() override;
+  void OnInputPaused() override;
   void DiscardResults() override;
 
  private:
@@ -35,9 +36,6 @@ class BatchSession final : public Session {
   // Answers get or scan items with kUnavailable.
   size_t RefuseReads(std::string_view items);
   bool HasFrameExpired() const;
-  // A client cannot tell a node that does not read its requests from a dead link. It would send
-  // them again, when the slot may have forgotten their IDs.
-  void ScheduleKeepAlive();
   // Fails the frame of `header_`, and returns false, unless `credential` permits all of its items.
   bool AuthorizeFrame(const NamedCredential& credential, std::string_view body);
 

@@ -259,6 +259,7 @@ size_t Connection::OnReceive(std::string_view input) {
   }
   if (state_ == State::kClosing) consumed_bytes = input.size();
   flow_.FinishSlice(consumed_bytes, input.size() - consumed_bytes);
+  if (GetStall() != Stall::kNone) session_->OnInputPaused();
   if (GetStall() == Stall::kFlashQueue || GetStall() == Stall::kTopology) core_.AddWaiter(*this);
   if (GetStall() == Stall::kBuffering) stream_->StartReadAhead();
   core_.GetBalancer().RecordTask(load_);

@@ -48,6 +48,8 @@ class Session {
   virtual bool HasPartialReply() const { return false; }
   // Writes the results that were waiting to share a frame.
   virtual void FlushResults() {}
+  // The connection has stalled, and reads no request until it resumes.
+  virtual void OnInputPaused() {}
   // The kernel has taken all output.
   virtual void OnRepliesSent() {}
   // Releases the operations that are done, without replies. No other call follows.
