@@ -23,6 +23,6 @@ A node also kept only two anchors for leaderless reads, 1.8 s apart, and a weak 
 
 **What remains.** Two pauses within 500 ms of the client's clock count as simultaneous, and can hide that much. No smaller limit is free: between two replies, the client cannot tell a witness that stopped earlier from one that stopped with it.
 
-**Cost.** A client that hears from a witness less often than every 500 ms gets confirmations, which take one more round trip, and has no leaderless reads. A small batch with such a witness for only some keys repeats those.
+**Cost.** A client that hears from a witness less often than every 500 ms gets confirmations, which take one more round trip, and has no leaderless reads: an independent model tester showed that a client which reads every 0.6 s now waits for a failover. A small batch with such a witness for only some keys repeats those.
 
 **Tests.** `NodeClockTest.SilentNodeVouchesForNoEarlierRequest` and `DelayedRepliesAreNoSilence`.

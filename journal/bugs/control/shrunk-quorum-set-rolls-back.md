@@ -7,11 +7,12 @@ With the two that lack the map they were a quorum, and rolled it back. The guara
 
 **Cause.** A quorum with restarted nodes allowed for bad disks in a third of the *set*, which has only the running voters.
 
-**Fix.** It allows for a third of all nodes of the map, up to the whole set.
+**Fix.** It allows for a third of the nodes that have slots or are down, up to the whole set.
+The first version counted every node of the map. An independent model tester showed that one spare node then made five nodes need all five after a power loss.
 
 **What cannot be closed.** A set shrinks as nodes fail, down to two. If a majority of it confirms a map, and etcd and all of those disks then lose it, no machine has a trace of that map or of the writes under it.
 Every rule that starts the cluster without that map's history must start it with it too. The test now runs every history, and accepts a rollback only if a whole majority that has confirmed a map has lost its disks.
 
 **Cost.** After a power loss, a cluster that had nodes down needs more of the others: all five of the example instead of four, and 161 of 190 instead of 158 if 10 of 200 were down.
 
-**Tests.** `MapQuorumTest.ShrunkSetToleratesAThirdOfAllNodes` and `MapConfirmationTest`.
+**Tests.** `MapQuorumTest.ShrunkSetToleratesAThirdOfAllNodes`, `SpareNodeDoesNotEnlargeTheQuorum` and `MapConfirmationTest`.

@@ -11,8 +11,22 @@ using protocol::NodeSet;
 using protocol::QuorumSet;
 using protocol::SlotMap;
 
-bool IsQuorum(const QuorumSet& set, const NodeSet& holders, const NodeSet& restarted_holders,
-              size_t bad_disk_count) {
+// At most one replica of each slot has a bad disk, and a set that has shrunk can have all of those.
+// A running node without slots does not count.
+size_t CountBadDisks(const SlotMap& map, const QuorumSet& set) {
+  NodeSet nodes = set.nodes;
+  if (!SLOTKV_PLANTED_BUG("count_bad_disks_per_set")) {
+    const DataNodes data_nodes(map);
+    nodes |= data_nodes.GetVoters() | data_nodes.GetTargets();
+    for (const auto& [node, info] : map.nodes) {
+      if (info.state == protocol::NodeState::kDown) nodes.set(node);
+    }
+  }
+  return std::max<size_t>(1, nodes.count() / kReplicaCount);
+}
+
+bool IsQuorum(const SlotMap& map, const QuorumSet& set, const NodeSet& holders,
+              const NodeSet& restarted_holders) {
   const size_t node_count = set.nodes.count();
   const NodeSet members = set.nodes & holders;
   // A process that has run since the last confirmed map remembers every later map that it stored.
@@ -20,9 +34,9 @@ bool IsQuorum(const QuorumSet& set, const NodeSet& holders, const NodeSet& resta
                                          ? members
                                          : members & ~(set.restarted_nodes | restarted_holders);
   if (2 * continuous_members.count() > node_count) return true;
-  // This many members share more than `bad_disk_count` nodes with any majority, or all of it.
-  return members.any() &&
-         members.count() >= std::min(node_count, (node_count + 1) / 2 + bad_disk_count);
+  // This many members share more than CountBadDisks() nodes with any majority, or all of it.
+  return 2 * members.count() > node_count &&
+         members.count() >= std::min(node_count, (node_count + 1) / 2 + CountBadDisks(map, set));
 }
 
 }  // namespace
@@ -70,12 +84,7 @@ NodeSet GetQuorumNodes(const SlotMap& map) {
 bool HasQuorum(const SlotMap& map, const NodeSet& holders, const NodeSet& restarted_holders) {
   const std::vector<QuorumSet> sets = GetQuorumSets(map);
   return std::ranges::all_of(sets, [&](const QuorumSet& set) {
-    // At most one replica of each slot has a bad disk. A set that has shrunk can have all of those.
-    const size_t node_count = SLOTKV_PLANTED_BUG("count_bad_disks_per_set")
-                                  ? set.nodes.count()
-                                  : std::max(map.nodes.size(), set.nodes.count());
-    return IsQuorum(set, holders, restarted_holders,
-                    std::max<size_t>(1, node_count / kReplicaCount)) ||
+    return IsQuorum(map, set, holders, restarted_holders) ||
            (&set != &sets.back() && SLOTKV_PLANTED_BUG("skip_replaced_quorum_set"));
   });
 }

@@ -1,8 +1,8 @@
 // Which nodes must store a slot map before it takes effect. Pure functions.
 //
 // Invariant: any two quorums of a QuorumSet share a node that has lost no map between its two
-// acknowledgements, provided that at most a third of the map's nodes, or one node, has an old or
-// empty disk, and that those are no majority of the set.
+// acknowledgements, provided that at most a third of the nodes with slots, or one node, has an old
+// or empty disk, and that those are no majority of the set.
 #pragma once
 
 #include "protocol/slot_map.h"

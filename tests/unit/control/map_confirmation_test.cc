@@ -31,6 +31,7 @@ void SetVoters(SlotMap& map, NodeMask voters) {
                 {.active = CreateConfiguration(map.version, {nodes.front(), nodes[index]})});
   }
   for (auto& [node, info] : map.nodes) {
+    map.ranges.front().assignment.target.push_back(node);  // No node is a spare one.
     info.state = NodeSet(voters)[node] ? NodeState::kUp : NodeState::kDown;
   }
 }
@@ -337,6 +338,13 @@ TEST(MapQuorumTest, ShrunkSetToleratesAThirdOfAllNodes) {
   EXPECT_TRUE(HasQuorum(map, 0b011111, /*restarted_holders=*/0b011111));
   const instrumentation::ScopedPlantedBug bug("count_bad_disks_per_set");
   EXPECT_TRUE(HasQuorum(map, 0b011011, /*restarted_holders=*/0b000011));
+}
+
+TEST(MapQuorumTest, SpareNodeDoesNotEnlargeTheQuorum) {
+  SlotMap map = CreateVoterMap(5);
+  map.nodes[5] = map.nodes.at(0);
+  map.lineage.quorum_sets = {{.nodes = 0b011111}};
+  EXPECT_TRUE(HasQuorum(map, 0b001111, /*restarted_holders=*/0b001111));
 }
 
 TEST(MapQuorumTest, SetHasTheRunningVotersAndFewSubstitutes) {
