@@ -21,4 +21,5 @@ An earlier attempt with the same cipher was dropped because one seed of the stor
 
 **Cost.** The earlier attempt measured 20 ns per key instead of 4, against 80 to 340 ns for a lookup in the index.
 
-**Test.** `IndexKeyTest.DifferenceOfKeysDoesNotPredictThatOfTheirHashes`.
+**Test.** `IndexKeyTest.DifferenceOfKeysDoesNotPredictThatOfTheirHashes`. With the old rounds, 2,173 of its 2^20 differences repeat.
+Its first version took the XOR of the hashes, and passed with the old rounds too.

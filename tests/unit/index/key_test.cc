@@ -28,12 +28,17 @@ TEST(IndexKeyTest, KeysOfZeroBytesDifferByTheirSize) {
 TEST(IndexKeyTest, DifferenceOfKeysDoesNotPredictThatOfTheirHashes) {
   const KeyHasher hasher(kTestSecret);
   std::mt19937_64 random(1);
+  // Anyone can undo a final shift and XOR, with which mixing functions end.
+  const auto compute_value = [&](const IndexKey& key) {
+    const uint64_t hash = hasher.ComputeHash(key);
+    return hash ^ hash >> 32;
+  };
   std::vector<uint64_t> differences(1 << 20);
   for (uint64_t& difference : differences) {
     IndexKey key{{random(), 0}, /*size_code=*/8};
-    const uint64_t hash = hasher.ComputeHash(key);
+    const uint64_t value = compute_value(key);
     key.words[0] ^= uint64_t{1} << 63 | uint64_t{1} << 31;
-    difference = hash ^ hasher.ComputeHash(key);
+    difference = value - compute_value(key);
   }
   std::ranges::sort(differences);
   EXPECT_TRUE(std::ranges::adjacent_find(differences) == differences.end());
