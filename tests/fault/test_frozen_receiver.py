@@ -21,11 +21,13 @@ def test_parsed_write_does_not_follow_its_resend(cluster, tmp_path):
         receiver_client = cluster.connect_to_node(RECEIVER)
         wait_until(lambda: receiver_client.info()["forwarded_commands"] == 2)
         receiver.suspend()
+        wait_until(lambda: receiver.status() == "stopped")  # Otherwise it may still forward SET.
         leader.resume()
         suspend_with_clocks([receiver], pause_path)
         connection.shutdown(socket.SHUT_WR)  # As a proxy does once its client has timed out.
         assert client.set(key, "value")
         assert client.delete(key) == 1
         receiver.resume()
-        assert reader.read() == b"$-1\r\n" + REFUSAL
-    assert not client.exists(key)
+        replies = reader.read()
+    assert not client.exists(key), replies
+    assert replies == b"$-1\r\n" + REFUSAL
