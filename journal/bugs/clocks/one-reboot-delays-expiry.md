@@ -16,7 +16,7 @@ Nor can the entry be dropped: it may be committed, if one follower has returned 
 3. It asks for the activation once that entry is durable too. No read sees the state in between.
 
 **What remains.** The keys of those puts in flight are late by the downtime, as argued above. So are all keys if the leader has no space for the second copy, or fails between the steps.
-An independent model tester reached that with 16,000 pipelined puts to one slot. By reading, the uncommitted entries then fill the memory for them, so the copies are refused. This is open.
+An independent model tester reached that in 5 of 14 trials with about 950 puts in flight on nodes of 64 MiB. By reading, a transient refusal of memory ends the postponement; a retry is untried. This is open.
 An epoch that is not yet active can now have several entries. As under a joint quorum, only the first is checked for a fork.
 
 **Cost.** Such a slot is activated up to 0.2 s later, and a change stream shows those puts twice.
