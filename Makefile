@@ -25,7 +25,7 @@ LABELS_tsan := unit
 CTEST_FLAGS_asan := --exclude-regex AcceptsAgainAfterRunningOutOfDescriptors
 
 .PHONY: build build-asan build-tsan build-fuzz demo test test-asan test-tsan fuzz lint format \
-	package test-packages test-clients clean
+	package test-packages test-clients test-reproductions clean
 .NOTPARALLEL:
 
 build:
@@ -95,6 +95,13 @@ test-clients:
 		tests/python/test_python_tables.py tests/python/test_python_multi_table.py \
 		--numprocesses=3 --dist=loadgroup --port-range=$(PORT_RANGE) --basetemp=build/test/numpy2 \
 		$(PYTEST_FLAGS)
+
+# Each script of an open bug gets four processors. Some need the clients of `make test-clients`.
+test-reproductions:
+	@$(INSTALL) build test proxy
+	$(call BUILD,test) --target $(SMOKE_PROGRAMS) slotkv_python
+	$(call PYTEST,test) tests/reproductions --numprocesses=$$((($(JOBS) + 3) / 4)) --dist=load \
+		--basetemp=build/test/reproductions
 
 clean:
 	rm -rf build
