@@ -74,7 +74,10 @@ LocalCluster::LocalCluster(LocalLayout layout) : layout_(std::move(layout)) {
 }
 
 void LocalCluster::CheckNodeSettings() const {
+  // The settings may suit only the nodes that start now, such as a small `disk` for an empty one.
+  const bool starts_nodes = !std::ranges::all_of(nodes_, &Daemon::IsRunning);
   for (int node = 0; node < std::ssize(nodes_); ++node) {
+    if (starts_nodes && nodes_[node].IsRunning()) continue;
     std::vector<std::string> command = layout_.BuildNodeCommand(node);
     command.emplace_back("--check-config");
     nodes_[node].RunCheck(std::move(command));

@@ -10,3 +10,5 @@
 So `start` runs `slotkv-server --check-config` for each node before it saves settings. An independent model tester found that the first `start` still skipped that check. Restoring the old settings after any failure was rejected: a first start that timed out would lose its password.
 
 **Tests.** `test_server_options_are_merged_by_key` and `test_refused_setting_is_not_saved`.
+
+**A regression.** The check of new settings also asked the running nodes, so it refused a smaller `--disk` for one emptied node. `test_replica_that_does_not_fit_goes_to_a_node_with_room` showed that. It now asks the nodes that will start, or all if none will.

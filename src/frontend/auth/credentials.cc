@@ -46,6 +46,7 @@ Role GetRequiredRole(protocol::FrameType type) {
     case kCatalogReply:
     case kResults:
     case kError:
+    case kKeepAlive:
       break;
   }
   return Role::kAdmin;
