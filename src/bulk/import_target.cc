@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 
 #include "base/checksum.h"
 #include "base/throw_error.h"
@@ -97,14 +98,23 @@ const protocol::EndedJob* ImportTarget::FindLastJob(uint64_t input_id) const {
     return job.table_id == table_->id && job.input_id == input_id;
   };
   if (std::ranges::any_of(catalog_.jobs, is_running)) return nullptr;
+  // The last job of each version that has preceded the table, by table ID.
+  std::map<protocol::TableId, const protocol::EndedJob*> earlier_jobs;
   const uint64_t name_hash = ComputeChecksum(definition_.name);
   const protocol::EndedJob* last_job = nullptr;
   for (const protocol::EndedJob& job : catalog_.ended_jobs) {
-    const bool precedes_publication =
-        table_id_ == 0 && job.table_name_hash == name_hash && job.token < table_->switch_version;
-    if (job.input_id == input_id && (job.table_id == table_->id || precedes_publication)) {
+    if (job.input_id != input_id) continue;
+    if (job.table_id == table_->id) {
       last_job = &job;
+    } else if (table_id_ == 0 && job.table_name_hash == name_hash &&
+               job.token < table_->switch_version) {
+      earlier_jobs[job.table_id] = &job;
     }
+  }
+  // An import into a staged version does not settle an unfinished one, which may have other rows.
+  if (last_job != nullptr && last_job->token > table_->switch_version) return last_job;
+  for (const auto& [table_id, job] : earlier_jobs) {
+    if (!job->is_finished) return job;
   }
   return last_job;
 }

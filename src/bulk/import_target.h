@@ -32,8 +32,8 @@ class ImportTarget {
 
  private:
   void InheritOptions(const protocol::TableDefinition& published);
-  // Returns the last job of `input_id` in the table or in a version that it has succeeded. Returns
-  // null if that is still running, or if the caller has chosen to restart.
+  // Returns an unfinished job of `input_id` in a version that the table has succeeded, or else its
+  // last job in the table. Returns null if one is running, or if the caller has chosen to restart.
   const protocol::EndedJob* FindLastJob(uint64_t input_id) const;
 
   const ImportOptions& options_;

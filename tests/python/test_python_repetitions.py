@@ -217,12 +217,37 @@ def test_import_needs_restart_after_a_publication(shared_cluster, client, table,
     client.publish([version])
     assert "a publication has replaced" in finish_process(process, expected_status=1).stderr
     client.drop_version(table)
+    shared_cluster.run_cli(*make_import_command(tmp_path, table.name, IDS, 2), "--new-version")
+    version, _ = client.list_versions(table.name)[-1]
+    client.publish([version])
     assert "was published since" in get_error(shared_cluster, *command)
     with pytest.raises(slotkv.ImportFailedError, match="was published since"):
         client.import_batches(table.name, [make_rows(3)])
     assert read_values(version) == {2}
     shared_cluster.run_cli(*command, "--restart")
     assert read_values(version) == {1}
+
+
+def test_receipt_of_another_version_skips_no_import(client, table):
+    client.import_batches(table.name, [make_rows(1)])
+    client.publish([client.create_version(table.name, "float32", 4)])
+    assert read_values(client.import_batches(table.name, [make_rows(1)], resume=True)) == {1}
+
+
+def test_table_restore_needs_a_choice_after_a_publication(shared_cluster, client, table, tmp_path):
+    command = ["restore", tmp_path / "table.dump"]
+    table.put_rows(IDS, make_rows(1))
+    slotkv.dump(client, command[1], tables=[table.name])
+
+    def has_written_rows():
+        version, state = client.list_versions(table.name)[-1]
+        return state == "importing" and version.get_rows(IDS)[1].any()
+
+    kill_process_when(start_cli(shared_cluster, *command, "--max-rate=100"), has_written_rows)
+    client.publish([client.create_version(table.name, "float32", 4)])
+    assert "published since" in get_error(shared_cluster, *command)
+    shared_cluster.run_cli(*command, "--resume")
+    assert read_values(client.open_table(table.name)) == {1}
 
 
 @pytest.mark.parametrize("is_hidden", [False, True])

@@ -10,4 +10,8 @@ sufficed, since it ends the import, whose error blamed another run.
 **Fix.** If the last job of this input under the name is unfinished, and precedes the publication, the import needs `--restart`. The rule uses only ended jobs, since a
 named credential cannot read the checkpoint of a dropped version. The first run's error names the publication.
 
+**A tester of that fix** showed that a later model's finished import hid the unfinished job, and that the receipt of a dropped version made `--resume` skip an import
+into an empty one. Each earlier version's last job now counts, and only the table's own receipt does. A repeated `restore --table` also published over a later
+version; it now asks for a choice. Its test is `test_table_restore_needs_a_choice_after_a_publication`.
+
 **Test.** `test_import_needs_restart_after_a_publication` in `tests/python/test_python_repetitions.py`.

@@ -66,6 +66,15 @@ bool RestoreTarget::CheckStart(const protocol::CatalogReply& catalog,
   if (input_.HasSelection()) {
     if (!state || state->contents_id != input_.ComputeContentsId(catalog.tables)) return false;
     const std::vector<const TableRecord*> tables = input_.MatchTables(catalog.tables);
+    const auto is_later_publication = [&](const TableRecord& table) {
+      return table.IsPublished() && table.switch_version > state->token &&
+             table.creation_id != input_.GetInputId() && input_.HasTableName(table.definition.name);
+    };
+    if (!options_.should_restart && !options_.should_resume &&
+        std::ranges::any_of(tables, IsStaged) &&
+        std::ranges::any_of(catalog.tables, is_later_publication)) {
+      ThrowAmbiguousRepetition("this restore would replace a version that was published since");
+    }
     if (std::ranges::none_of(tables, IsLive)) return true;
     return HasFinished(catalog, *state) &&
            (!options_.should_restart || std::ranges::any_of(tables, IsStaged));
