@@ -156,6 +156,34 @@ def test_increment_after_a_rollback_to_a_cold_copy_has_the_new_history(cluster, 
         assert client.get_many(keys) == [b"initial"] * 5 + [b"new"] * 15
 
 
+def test_client_follows_the_lower_map_versions_after_a_rollback(cluster, tmp_path):
+    items = {b"%d" % index: b"value" for index in range(100)}
+    cluster.create(cores=1)
+    cluster.kill_processes(0, 1, 2, ETCD_INDEX)
+    cluster.programs.run_command("cp", "-a", cluster.directory, tmp_path / "copy")
+    cluster.run_local("start")
+    # A restore skips more versions than the restarts after the rollback can.
+    etcd_command = cluster.get_processes(ETCD_INDEX)[0].cmdline()
+    cluster.kill_processes(ETCD_INDEX)
+    shutil.rmtree(cluster.get_local_status()["etcd"][0]["data_directory"])
+    etcd = cluster.programs.start_process(*etcd_command)
+    wait_for_exit_status_zero(cluster, "cluster", "restore-metadata")
+    wait_until(lambda: cluster.get_cluster_status()["settled"])
+    with connect_native_client(cluster) as client:
+        client.put_many(items)
+        discarded_version = cluster.get_cluster_status()["version"]
+        etcd.kill()
+        etcd.wait()
+        cluster.kill_processes(0, 1, 2)
+        shutil.rmtree(cluster.directory)
+        cluster.programs.run_command("cp", "-a", tmp_path / "copy", cluster.directory)
+        cluster.run_local("start")
+        cluster.run_cli("cluster", "move-slots", "--slots=0-16383", "--to=0")
+        cluster.wait_until_settled()
+        assert cluster.get_cluster_status()["version"] < discarded_version
+        client.put_many(items)
+
+
 def test_nodes_that_stop_in_turn_get_their_replicas_back(cluster):
     def get_counts(field):
         return [node[field] for node in cluster.get_cluster_status()["nodes"]]

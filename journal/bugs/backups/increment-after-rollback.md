@@ -13,6 +13,11 @@ The gap of a forced restore must exceed all lost versions, so it has grown from 
 
 A first version let deltas accumulate in etcd, because a gap can skip the multiple of 64 at which a snapshot replaces them. `NodeWithoutEtcdGetsMapsFromItsPeers` caught that, and passing a multiple now counts too.
 
+**A regression.** An independent model tester kept a native client running through the rollback. The discarded history was now millions of versions ahead, so the client ignored every later map. A client now
+loads a table of any version once its own has misrouted items for 4 s. `test_client_follows_the_lower_map_versions_after_a_rollback` covers it.
+
+**Still open.** A start from a copy skips no table IDs, so the handle of a discarded table can reach a new one. Restart the clients after such a rollback.
+
 **Rejected.** A nonce in each epoch's first entry. Replicas would have to keep it beyond cleaning and copies, and every stored cursor would lack it.
 
 **Cost.** Map versions and incarnations are no longer small numbers, and take up to three more bytes each in a map. Each restart writes a snapshot to etcd. Two histories still share an epoch with a probability of a few in a million.

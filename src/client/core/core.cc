@@ -99,6 +99,7 @@ void Core::HandleLinkTimers(Instant now) {
     if (!link->HasFailed() || !link->GetRequests().HasQueuedRequests()) continue;
     reload_time_ = std::min(reload_time_, now + kReloadDelay);
     is_reloading_ = now >= reload_time_;
+    RecordMisrouting(now);
     if (now >= next_refresh_time_) RefreshRoutingTable(now);
     link->ScheduleTimer(next_refresh_time_);
   }
@@ -191,6 +192,7 @@ void Core::OnFollowerRefused(Call& call, ItemIndex index, NodeId follower,
 
 void Core::OnSlotMoved(Call& call, SlotId slot, const protocol::MovedPayload& payload) {
   SLOTKV_PROBE("client.redirected");
+  if (payload.map_version < version_) RecordMisrouting(context_.environment.GetTime());
   if (payload.map_version <= version_) return;  // The node has yet to learn the client's map.
   needs_refresh_ = true;
   ScheduleTimer(next_refresh_time_);
@@ -200,6 +202,14 @@ void Core::OnSlotMoved(Call& call, SlotId slot, const protocol::MovedPayload& pa
       call.retry_count = 0;
     }
   }
+}
+
+void Core::RecordMisrouting(Instant now) {
+  if (std::exchange(last_misrouting_time_, now) < now - kRollbackDelay)
+    first_misrouting_time_ = now;
+  if (now < first_misrouting_time_ + kRollbackDelay) return;
+  accepts_older_table_ = needs_refresh_ = true;
+  ScheduleTimer(next_refresh_time_);
 }
 
 void Core::OnRoutingTable(protocol::RoutingTable table) {
@@ -324,7 +334,8 @@ void Core::UpdateClusterView(const protocol::RoutingTable& table) {
 void Core::InstallRoutingTable(const protocol::RoutingTable& table, Instant now) {
   version_ = table.version;
   reload_time_ = Instant::max();
-  is_reloading_ = false;
+  is_reloading_ = accepts_older_table_ = false;
+  last_misrouting_time_ = Instant::min();
   UpdateClusterView(table);
   // Calls are resent in this order. An old one must not queue again behind newer ones.
   const auto active_calls = std::span(calls_).first(active_call_count_);

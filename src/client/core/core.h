@@ -40,6 +40,9 @@ class Core final : private LinkObserver {
   // While etcd is unavailable, the nodes name a provisional leader without a new map version. So
   // the core loads a table of its own version once a leader has been unreachable for this long.
   static constexpr Duration kReloadDelay = std::chrono::milliseconds(1500);
+  // After a rollback of the cluster, its map versions can be far below the core's. So the core
+  // loads a table of any version once its own has misrouted items for this long.
+  static constexpr Duration kRollbackDelay = std::chrono::seconds(4);
   // Several nodes can redirect one call, so for this long it follows redirects without a backoff.
   static constexpr Duration kImmediateRedirectPeriod = std::chrono::milliseconds(2);
   static constexpr Duration kMaxRetryDelay = std::chrono::milliseconds(50);
@@ -119,7 +122,12 @@ class Core final : private LinkObserver {
   bool ExpireCalls(Instant time, Status status);
   void RefreshRoutingTable(Instant now);
   // Returns the highest version of a routing table that the core does not need.
-  MapVersion GetKnownVersion() const { return is_reloading_ ? version_ - 1 : version_; }
+  MapVersion GetKnownVersion() const {
+    if (accepts_older_table_) return 0;
+    return is_reloading_ ? version_ - 1 : version_;
+  }
+  // Call it when an item's leader is unreachable, or redirects it by an older map.
+  void RecordMisrouting(Instant now);
   // Looks for changes of the followers, and for failed nodes that are back.
   void RefreshFollowers();
 
@@ -137,6 +145,9 @@ class Core final : private LinkObserver {
   Instant next_refresh_time_ = Instant::min();
   Instant reload_time_ = Instant::max();  // Set when an item first waits for a failed link.
   bool is_reloading_ = false;
+  Instant first_misrouting_time_ = Instant::min();  // Of the current series.
+  Instant last_misrouting_time_ = Instant::min();
+  bool accepts_older_table_ = false;
 
   std::vector<std::unique_ptr<Call>> calls_;  // The active ones are first.
   size_t active_call_count_ = 0;
