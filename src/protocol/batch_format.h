@@ -13,7 +13,7 @@ inline constexpr uint8_t kBatchMagic = 0xB5;  // Distinguishes the protocol from
 // Replaces it in the frame that opens a tunnel. The tag is the target node, and the body a
 // password.
 inline constexpr uint8_t kTunnelMagic = 0xB6;
-inline constexpr uint8_t kBatchVersion = 2;
+inline constexpr uint8_t kBatchVersion = 3;
 
 enum class FrameType : uint8_t {
   kHello = 1,      // Body: the password. Required first only if the server has a password.

@@ -588,7 +588,7 @@ TEST(CoreBootstrapTest, ExplainsWhyEachSeedFailed) {
   environment.AdvanceTime(core, Core::kRefreshInterval);
   environment.Deliver("down", std::string(AsBytes(protocol::FrameHeader{.version = 7})));
   EXPECT_TRUE(core.AreAllSeedsRejected());
-  EXPECT_THAT(core.DescribeSeedProblems(), HasSubstr("protocol version 7, not 2"));
+  EXPECT_THAT(core.DescribeSeedProblems(), HasSubstr("protocol version 7, not 3"));
 }
 
 TEST_F(CoreTest, LargeWriteOnASlowLinkGetsMoreTimeAfterEachSilence) {

@@ -259,7 +259,7 @@ TEST_F(BatchTest, UnsupportedVersionClosesTheConnection) {
   std::string frame = EncodeGets(1, {"a"});
   frame[1] = 1;
   client.Send(frame);
-  ExpectError(client, 1, ErrorCode::kUnsupportedVersion, "version 1 is not supported; expected 2");
+  ExpectError(client, 1, ErrorCode::kUnsupportedVersion, "version 1 is not supported; expected 3");
   EXPECT_TRUE(client.WaitUntilClosed());
 }
 
