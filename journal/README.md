@@ -52,6 +52,7 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [Few peers per core: replicas on a ring](decisions/control/replica-ring.md)
 - [Judging a node by its delay](decisions/control/slow-nodes.md)
 - [Suspending a full, slow or trailing voter](decisions/control/suspension.md)
+- [An overload of all nodes is no slow node](decisions/control/uniform-overload.md)
 
 ### decisions/frontend
 
@@ -218,28 +219,66 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 
 ## Bugs
 
+### bugs/backups
+
+- [The catalog's file had no reserved space after a copy or an upgrade](bugs/backups/catalog-lacks-reserved-space.md)
+- [A stored cursor continued on another version of its table](bugs/backups/cursor-crosses-versions.md)
+- [`dump` and `export` deleted files that had the names of their temporary files](bugs/backups/dump-deletes-foreign-files.md)
+- [A dump reported a timeout that had not expired](bugs/backups/dump-fails-before-timeout.md)
+- [A dump included a half-imported version, which the restored cluster published](bugs/backups/dump-includes-unfinished-import.md)
+- [A dump silently omitted clients' keys that resembled internal ones](bugs/backups/dump-omits-keys-with-internal-prefix.md)
+- [A dump still does not finish beside 32,000 updates per second and lookups from flash](bugs/backups/dump-under-load-attempt.md)
+- [`force-recover` did not recover a lost catalog unless a slot was lost too](bugs/backups/force-recover-ignores-lost-catalog.md)
+- [`force-recover` took dead nodes for sources](bugs/backups/force-recover-relies-on-dead-nodes.md)
+- [`force-recover` adopted another cluster's catalog](bugs/backups/forced-recovery-adopts-foreign-catalog.md)
+- [After a forced restore, a new table got the ID of a lost one](bugs/backups/forced-restore-reuses-table-ids.md)
+- [A forked worker kept the lock of a dump](bugs/backups/forked-worker-keeps-dump-lock.md)
+- [Stopping the nodes in turn filled the last ones](bugs/backups/full-stop-fills-last-nodes.md)
+- [An increment continued a history that a rollback had discarded](bugs/backups/increment-after-rollback.md)
+- [One increment with `--table` made a restore omit everything else](bugs/backups/increment-narrows-restore.md)
+- [A part that was killed after the cut failed the whole dump](bugs/backups/killed-part-fails-whole-dump.md)
+- [A chain of 1,000 increments exceeded the default limit of file descriptors](bugs/backups/long-chain-exceeds-descriptor-limit.md)
+- [Commands retried a malformed `--seed` until their timeout](bugs/backups/malformed-seed-is-retried.md)
+- [`dump --overwrite` deleted the parts of another dump](bugs/backups/overwrite-deletes-parts-of-other-dump.md)
+- [Release 0.4.0 accepted an upgraded directory, and lost its new tables](bugs/backups/release-accepts-upgraded-directory.md)
+- [No node started after an upgrade from 0.1.0, if a later release had been tried before](bugs/backups/stale-map-file-blocks-upgrade.md)
+
 ### bugs/client
 
+- [Open: `put` refuses arrays as values](bugs/client/arrays-are-not-bytes-like.md)
 - [`AsyncClient.get_with_expiry` outlasted its timeout](bugs/client/async-expiry-read-ignores-timeout.md)
 - [An asynchronous call read a reused key buffer](bugs/client/async-key-not-copied.md)
+- [`AsyncClient.publish()` published another version than it was given](bugs/client/async-publish-reads-its-list-late.md)
+- [An asynchronous scan read its options after the call had returned](bugs/client/async-scan-keeps-options-pointer.md)
+- [A failed `backward()` left the other tables' updates in flight](bugs/client/backward-abandons-other-updates.md)
 - [A client read from and wrote to another cluster](bugs/client/client-follows-other-cluster.md)
 - [A native client could not find a provisional leader](bugs/client/client-misses-provisional-leader.md)
 - [A new routing table crashed a call that awaited a witness](bugs/client/clock-check-after-new-routes.md)
+- [A forked or pickled Python client needed its seed node](bugs/client/copies-need-the-seed.md)
+- [Concurrent `get_with_expiry()` calls exceeded the client's timeout tenfold](bugs/client/default-timeout-excludes-thread-wait.md)
+- [The Feast store could not use TLS](bugs/client/feast-cannot-use-tls.md)
+- [One null creation time failed a Feast materialization](bugs/client/feast-null-creation-time.md)
 - [A follower that refused the password failed a get](bugs/client/follower-refusal-fails-get.md)
 - [A forked worker blocked forever in its first TLS call](bugs/client/fork-inherits-openssl-lock.md)
 - [Workers that were forked from C returned each other's rows](bugs/client/fork-without-python-hooks.md)
+- [`if_equal=None` turned a compare-and-set into a plain write](bugs/client/if-equal-none-writes-unconditionally.md)
 - [An increment with expired cursors barely advanced](bugs/client/increment-with-expired-cursors.md)
 - [An interrupt left asynchronous calls pending for ever](bugs/client/interrupt-loses-futures.md)
 - [A Python call that had to connect ignored its timeout](bugs/client/lazy-connect-ignores-timeout.md)
 - [Lists of rows were cast and rounded](bugs/client/list-rows-cast.md)
 - [A repeated `WriteId` applied again if its batch had repeated the key](bugs/client/merged-item-loses-its-write-id.md)
 - [A NumPy time to live wrapped around](bugs/client/numpy-ttl-wraps.md)
+- [Busy trainers got unknown outcomes without a fault](bugs/client/paused-writer-reconnects.md)
+- [A prefetch that started during `backward()` missed the module's own step](bugs/client/prefetch-misses-update-in-flight.md)
 - [Python aborted at exit while a daemon thread was in a call](bugs/client/python-abort-at-exit.md)
 - [Python used another cluster's table handle on its own cluster](bugs/client/python-accepts-foreign-table.md)
 - [Python's first call failed with a NumPy timeout, or at exit](bugs/client/python-first-call-fails.md)
 - [Python read a reused buffer too late, and lost masks](bugs/client/python-reads-arguments-late.md)
 - [Python raised IndexError and OverflowError](bugs/client/python-wrong-exceptions.md)
+- [Activation checkpointing and tracing gave `EmbeddingBag` the wrong rows](bugs/client/recomputation-reads-updated-rows.md)
+- [An asynchronous update that raised ValueError leaked its arrays](bugs/client/refused-async-update-leaks.md)
 - [A repeated write reported "no effect" although it was applied](bugs/client/repeated-write-reports-no-effect.md)
+- [`requires_grad_(False)` did not freeze the rows](bugs/client/requires-grad-does-not-freeze-rows.md)
 - [The oldest call queued last after each change of leader](bugs/client/rerouted-call-queues-last.md)
 - [Retries filled a slow link, and a failover made no progress](bugs/client/retries-fill-slow-link.md)
 - [A scan of large values never advanced](bugs/client/scan-discards-late-pages.md)
@@ -248,18 +287,28 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [A silent node slowed the gets for healthy nodes](bugs/client/silent-node-slows-other-gets.md)
 - [Ctrl-C took up to 10 s](bugs/client/slow-keyboard-interrupt.md)
 - [A large write never completed on a slow link](bugs/client/slow-link-never-completes.md)
+- [A client never connected if a host lookup took over 2 s](bugs/client/slow-lookup-never-connects.md)
 - [Rare calls with short timeouts never finished a handshake](bugs/client/sparse-calls-never-connect.md)
+- [Calls failed if another cluster had taken a dead node's address](bugs/client/stale-leader-refusal-fails-calls.md)
 - [A get with an unavailable slot discarded the results of healthy slots](bugs/client/stalled-get-discards-healthy-results.md)
+- [A short timeout discarded the results of healthy leaders](bugs/client/timeout-discards-answered-keys.md)
+- [`EmbeddingBag` failed in a thread once the main thread had returned](bugs/client/trainer-thread-fails-after-main-returns.md)
+- [A node's restart corrupted the heap of a multi-threaded client](bugs/client/tunnel-close-frees-polled-connection.md)
+- [An unused output failed `backward()`](bugs/client/undefined-gradient-fails-backward.md)
 - [A leader's client port is unreachable (partly open)](bugs/client/unreachable-client-port.md)
+- [`EmbeddingBag` ignored a `padding_idx` from 2^63 on](bugs/client/unsigned-padding-is-ignored.md)
+- [One unused prefetch retained the IDs of every later step](bugs/client/unused-prefetch-leaks-memory.md)
 
 ### bugs/clocks
 
 - [A dead peer's last sample confirmed a wrong clock](bugs/clocks/dead-peer-confirms-wrong-clock.md)
 - [DEL counted an expired key on a leader whose clock was behind](bugs/clocks/del-counts-expired-key.md)
+- [An earlier pause of a witness hid a joint pause of the client and the leader](bugs/clocks/earlier-witness-pause-hides-joint-pause.md)
 - [A write with a time to live waits 10 ms beside a dead node](bugs/clocks/expiring-write-awaits-a-dead-voter.md)
 - [Keys expired early after a pause during an upgrade (open)](bugs/clocks/expiry-during-an-upgrade.md)
 - [The first sample after a pause verified a wrong clock](bugs/clocks/first-sample-verifies-wrong-clock.md)
 - [A follower's PTTL was low by a round trip](bugs/clocks/follower-ttl-is-low.md)
+- [The reboot of one replica delayed expiry by its downtime](bugs/clocks/one-reboot-delays-expiry.md)
 - [Replicas that paused together confirmed each other's clocks](bugs/clocks/paused-replicas-confirm-each-other.md)
 - [`TTL`, scans and followers missed a pause of the leader](bugs/clocks/reads-miss-a-pause.md)
 - [One rebooted leader delayed expiry](bugs/clocks/rebooted-leader-delays-expiry.md)
@@ -277,6 +326,7 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 
 - [Administration commands could act on another cluster](bugs/control/admin-commands-follow-reused-address.md)
 - [An etcd backup, a stale leader and an empty node rolled slots back](bugs/control/backup-revives-old-leader.md)
+- [`rebalance --cancel` did not end the drain of a node that was down](bugs/control/cancel-ignores-drain-of-down-node.md)
 - [Leads in the control plane and its tools](bugs/control/control-plane-leads.md)
 - [Each change of the controller restarts the repair delay](bugs/control/controller-change-restarts-repair-delay.md)
 - [A copy that saturated a link got a node marked down](bugs/control/copy-drops-heartbeats.md)
@@ -286,6 +336,7 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [`rebalance --cancel` did not end a drain that had not fitted](bugs/control/failed-drain-cannot-be-cancelled.md)
 - [Voters that were cut off or paused kept writing after `force-recover`](bugs/control/force-recover-beside-running-voters.md)
 - [`force-recover` emptied slots silently, and ignored intact replicas](bugs/control/force-recover-empties-slots.md)
+- [`force-recover` refused although two nodes were up](bugs/control/force-recover-ignores-draining-node.md)
 - [Two voters could not commit over a link that dropped large packets](bugs/control/large-packet-loss-stops-two-voters.md)
 - [Tables did not open after etcd and the controller had failed together](bugs/control/last-map-of-a-failed-controller.md)
 - [A second failure stopped slots for the whole repair delay](bugs/control/last-voter-awaits-repair-delay.md)
@@ -307,6 +358,7 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [`restore-metadata` brought a removed node back](bugs/control/restore-revives-removed-node.md)
 - [A returning node suspended its peer, in a cycle](bugs/control/returning-node-suspends-its-peer.md)
 - [One machine with etcd and a leader came back old, and a put was lost](bugs/control/rollback-to-before-an-activation.md)
+- [A quorum set that had shrunk tolerated too few old disks](bugs/control/shrunk-quorum-set-rolls-back.md)
 - [A target that the map's nodes lack aborted the controller](bugs/control/target-without-a-node-aborts-controller.md)
 - [A leader with an unreadable disk was asked to lead again](bugs/control/unreadable-leader-is-asked-to-lead.md)
 - [One unreadable sector in `slot_maps` stopped every start](bugs/control/unreadable-slot-map.md)
@@ -315,36 +367,55 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 ### bugs/frontend
 
 - [A core's busy time started at the machine's uptime](bugs/frontend/busy-time-starts-at-uptime.md)
+- [Open: a rolling restart with new addresses disconnects redis-py and ioredis 6](bugs/frontend/clients-know-only-replaced-addresses.md)
 - [Later commands overtook a redirected or refused one](bugs/frontend/commands-overtake-a-refused-command.md)
 - [A pipelined read was older than an earlier forwarded one](bugs/frontend/direct-read-older-than-forwarded.md)
 - [An eviction made clients resend forgotten writes](bugs/frontend/eviction-causes-a-resend.md)
 - [Pipelines of EXPIRE timed out on a healthy cluster](bugs/frontend/expire-pipelines-time-out.md)
 - [A node kept serving a batch of gets after its timeout](bugs/frontend/expired-get-frame-continues.md)
 - [A failed resend was known only to its leader](bugs/frontend/failed-resend-is-known-only-to-its-leader.md)
+- [A write from before a pause of the clocks looked recent](bugs/frontend/frozen-receiver-looks-prompt.md)
 - [valkey-glide stops answering if a scan overlaps a redirect](bugs/frontend/glide-deadlocks-in-a-scan.md)
 - [One HTTP request crashed a node](bugs/frontend/http-range-header-overflows-the-stack.md)
+- [Open: a load balancer's idle timeout refuses every run of a periodic job](bugs/frontend/idle-reset-looks-like-a-lost-reply.md)
+- [Open: after a crash, ioredis runs a `SET` after the later `DEL`](bugs/frontend/ioredis-reorders-after-a-crash.md)
 - [A replaced leader answered TRYAGAIN without end](bugs/frontend/isolated-leader-never-redirects.md)
+- [Forwarded commands on large values failed, and made others fail](bugs/frontend/large-values-fence-a-shared-link.md)
 - [A long pipeline made its own writes suspect](bugs/frontend/long-pipeline-suspects-itself.md)
+- [A pipeline behind a long `MGET` reply hung, and was then resent](bugs/frontend/long-reply-blocks-shedding.md)
 - [A maximal MGET exceeds the memory of a small node](bugs/frontend/maximal-mget-exceeds-small-nodes.md)
 - [The fences of many connections exceeded memory, and merging them lost the order](bugs/frontend/merged-fences.md)
 - [An MGET within its limit was refused if its values were on flash](bugs/frontend/mget-limit-counts-record-overhead.md)
 - [MGETs starved the other flash reads of their core](bugs/frontend/mgets-starve-flash-reads.md)
 - [Monitoring commands were outside the memory budget](bugs/frontend/monitoring-replies-exceed-memory.md)
+- [A native write closed the connection of a probed `SET NX`](bugs/frontend/native-write-closes-a-probed-connection.md)
+- [The answered part of a pipeline was applied twice](bugs/frontend/node-interrupts-a-pipeline.md)
 - [node-redis waits for a dead node (open)](bugs/frontend/node-redis-awaits-a-dead-node.md)
 - [The input of paused connections exceeded a small node's memory](bugs/frontend/paused-connections-exceed-memory.md)
 - [The holds of a pipeline added up, and refused healthy slots](bugs/frontend/pipeline-holds-add-up.md)
 - [Pipelined GETs returned an older value after a newer one](bugs/frontend/pipelined-gets-go-backwards.md)
+- [Behind a proxy, a resent `GETDEL` lost its value](bugs/frontend/proxy-hides-a-client-timeout.md)
 - [QUIT dropped the replies that a client read slowly](bugs/frontend/quit-drops-slowly-read-replies.md)
+- [With redirects, a `DEL` overtook the `SET` before it](bugs/frontend/redirect-reorders-asynchronous-writes.md)
+- [Two kinds of redis-py cluster client never failed over](bugs/frontend/redis-py-cannot-leave-its-primary.md)
 - [redis-py 4.3 keeps failing after one failover (open)](bugs/frontend/redis-py-keeps-a-foreign-connection.md)
+- [A rejected connection had the ID of an accepted one](bugs/frontend/rejected-connection-shares-an-id.md)
 - [RESP SCAN ended normally without the keys of a slot that had moved](bugs/frontend/resp-scan-misses-a-moved-slot.md)
+- [Repeated restarts refused all RESP writes for 60 s](bugs/frontend/restarts-summarize-every-write.md)
 - [The values that writes return were outside the memory budget](bugs/frontend/returned-values-exceed-memory.md)
 - [A stock client's scan missed the node that had replaced another](bugs/frontend/scan-misses-replacement-node.md)
+- [With redirects, a scan missed the slots that moved](bugs/frontend/scan-of-leaders-misses-a-moved-slot.md)
+- [Many scanning connections starved other clients](bugs/frontend/scans-starve-other-requests.md)
 - [Slow HTTP clients kept health checks from being answered](bugs/frontend/slow-http-clients-block-health-checks.md)
 - [The smallest nodes accepted 736 clients instead of 4,096](bugs/frontend/smallest-node-accepts-too-few-clients.md)
 - [A client with an old map scanned only two of three nodes](bugs/frontend/stale-client-scans-too-few-nodes.md)
+- [An idle connection made an equal write fail at once](bugs/frontend/stale-wait-refuses-a-write.md)
+- [`SET NX` before a `GET` was refused](bugs/frontend/stalled-read-declines-a-probe.md)
 - [Start-up pages took the smallest node's margin](bugs/frontend/start-up-pages-take-the-smallest-nodes-margin.md)
 - [A node closed clients that read steadily](bugs/frontend/steady-reader-is-closed.md)
 - [A stock client's resend applies a write twice](bugs/frontend/stock-clients-resend-applied-writes.md)
+- [One slot's timeout ended the retries of a healthy slot](bugs/frontend/timeout-ends-retries-of-other-leaders.md)
+- [After `QUIT` over TLS, the next equal write was refused](bugs/frontend/tls-alert-causes-a-reset.md)
 - [A node's topology contradicted its own redirect](bugs/frontend/topology-contradicts-a-redirect.md)
 - [Requests for an unavailable slot stalled other clients](bugs/frontend/unavailable-slot-stalls-other-clients.md)
 
@@ -385,7 +456,19 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 ### bugs/security
 
 - [A reload accepted a certificate that every client refused](bugs/security/certificate-lacks-client-host.md)
+- [A credential could block or end another team's restore](bugs/security/credential-aborts-foreign-restore.md)
+- [Python 3.13 rejected the manual's certificates](bugs/security/documented-ca-lacks-key-usage.md)
+- [A reload of a deeply dotted TOML key crashed the node](bugs/security/dotted-toml-key-crashes-node.md)
+- [A team's dump failed with "Permission denied" when its table's old version was dropped](bugs/security/dump-is-denied-after-version-drop.md)
 - [The expiry of a CA raised no alert](bugs/security/expired-issuer-raises-no-alert.md)
+- [One credential's request timestamps made another team's writes time out](bugs/security/future-timestamps-block-writers.md)
+- [A named credential could not run `slotkv import` into its own existing table](bugs/security/import-into-own-table-is-denied.md)
+- [One credential's jobs blocked every import and restore for good](bugs/security/jobs-without-tables-block-imports.md)
+- [`write_keys = ["*"]` could not reach keys that resemble a row key](bugs/security/key-pattern-misses-binary-keys.md)
+- [One --server-option removed all earlier ones](bugs/security/local-start-drops-server-options.md)
+- [A deeply nested admin request crashed the node](bugs/security/nested-json-crashes-node.md)
+- [`open_tables()` told a credential whether another team's table exists](bugs/security/open-tables-reveals-names.md)
+- [With `cpus` set, every reload failed](bugs/security/reload-fails-with-cpus.md)
 - [Removing a password stalled every writer of a core for 5 s](bugs/security/removed-password-stalls-writers.md)
 - [A password rotation made a node ignore a busy client for 2 s](bugs/security/revoked-client-is-ignored.md)
 - [The runbook left etcd open, and made every client an administrator](bugs/security/runbook-leaves-etcd-open.md)
@@ -397,6 +480,7 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [A cluster that was 60% full refused puts](bugs/storage/capacity-falls-during-cleaning.md)
 - [One corrupt byte turned a retained entry into an empty one](bugs/storage/corrupt-frame-becomes-empty-entry.md)
 - [The cleaner gave a corrupt record of an unfinished copy another record's expiry time](bugs/storage/corrupt-record-of-a-copy-loses-its-expiry.md)
+- [Scan cursors could reveal the keys that abort a node](bugs/storage/cursors-reveal-index-hash.md)
 - [Deleting a `.damaged` file freed no space](bugs/storage/deleted-damaged-file-keeps-its-space.md)
 - [Puts were refused while the fill ratio was far below 1](bugs/storage/disk-full-below-the-reported-limit.md)
 - [Two keys with one index hash stopped scans, copies and leader transfers](bugs/storage/equal-hashes-stop-cursors.md)
@@ -412,6 +496,7 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [A node could not restart with the keys that it had just held](bugs/storage/restart-overflows-the-index.md)
 - [A partition that recovery set aside raised no alert](bugs/storage/set-aside-partition-raises-no-alert.md)
 - [Bytes of an earlier write passed their checksums](bugs/storage/stale-pages-and-batches.md)
+- [A start hung on another program's lock in the data directory](bugs/storage/start-hangs-on-foreign-lock.md)
 - [A node could not start on a full file system, or with one unreadable sector](bugs/storage/start-without-space-or-with-a-bad-sector.md)
 - [A power loss discarded every replica if its torn sectors were unreadable](bugs/storage/unreadable-torn-sector.md)
 - [After an upgrade, a disk of 1 MB values that was 84% full refused every put](bugs/storage/upgrade-fills-a-disk-of-large-values.md)
@@ -421,50 +506,89 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 ### bugs/tables
 
 - [A restore after an abandoned one skipped the keys](bugs/tables/abandoned-restore-resumes.md)
+- [A cancelled import makes its own repetition fail](bugs/tables/cancelled-import-overtakes-its-repetition.md)
+- [A cancelled `AsyncClient.publish()` replaced a later publication](bugs/tables/cancelled-publication-overtakes.md)
+- [Below its limit of 100,000 tables, the catalog outgrew its file and could never change again](bugs/tables/catalog-outgrows-its-file.md)
 - [Puts of catalog keys used up the space for deletes](bugs/tables/catalog-puts-exhaust-the-reserve.md)
 - [One unavailable catalog slot failed a whole table](bugs/tables/catalog-slot-stops-table.md)
 - [A repeated import or restore started again, and reverted newer writes](bugs/tables/chmod-restarts-import.md)
+- [Without etcd, waiting commands made `open_table()` time out](bugs/tables/commands-starve-queries.md)
 - [A put that outlasted a drop left its row behind](bugs/tables/delayed-put-outlasts-drop.md)
+- [`publish()` reported "had no effect", and the version became live](bugs/tables/denied-command-takes-effect.md)
 - [`table drop` could fail after it had finished](bugs/tables/drop-fails-after-it-has-finished.md)
 - [A table could not be dropped on a full cluster](bugs/tables/drop-fails-on-full-cluster.md)
+- [A drop by name deleted a new table, or dropped nothing](bugs/tables/drop-guesses-its-table.md)
 - [A dump shortened the largest expiry time](bugs/tables/dump-shortens-expiry.md)
 - [A dump had half of a table](bugs/tables/dump-splits-table.md)
 - [Dumps failed, or never ended, beside lookups from flash](bugs/tables/dumps-beside-a-busy-cleaner.md)
+- [A Parquet part without rows failed `import_batches`](bugs/tables/empty-part-file-fails-import.md)
+- [A table refused all writes for a whole outage of etcd that began during a publication](bugs/tables/etcd-outage-freezes-table.md)
 - [An export that was killed while it renamed its files left no usable pair](bugs/tables/export-interrupted-between-renames.md)
 - [Five faults of versions and batch imports](bugs/tables/first-faults-of-versions.md)
+- [GETROWS returned rows with their optimizer state](bugs/tables/getrows-returns-optimizer-state.md)
+- [Imported rows got a time to live that the caller had not asked for](bugs/tables/import-changes-table-options.md)
 - [An import seemed to exceed its rate after a drain](bugs/tables/import-exceeds-its-rate-after-a-drain.md)
 - [`import` missed changes made through `numpy.memmap`](bugs/tables/import-misses-mapped-writes.md)
 - [Imports from equal paths on two machines published an incomplete table](bugs/tables/imports-share-a-path.md)
+- [Imports into other tables aborted publications](bugs/tables/imports-starve-the-barrier.md)
+- [One large MSET ended the change streams of its slot](bugs/tables/large-mset-expires-streams.md)
 - [`export --resume` published files of any age](bugs/tables/late-export-resumes-its-renames.md)
 - [A replaced restore reverted puts after a change of leader](bugs/tables/late-retry-reaches-another-leader.md)
+- [Eight drops with `--max-rate` blocked every later drop](bugs/tables/limited-drops-block-others.md)
+- [`list_tables()` returned two live tables of one name](bugs/tables/listing-mixes-catalog-versions.md)
 - [A long call for several tables lost its answered rows](bugs/tables/multi-table-timeout-loses-rows.md)
 - [A client of 0.2.0 turned an importing table into a dropped one](bugs/tables/old-client-discards-import.md)
 - [A drop of 0.2.0 emptied a table that was being imported](bugs/tables/old-drop-empties-hidden-table.md)
+- [An overflowing sum of one repeated ID cancelled the whole update](bugs/tables/overflowing-sum-cancels-the-update.md)
+- [`read_parquet` imported pages with wrong checksums](bugs/tables/parquet-checksums-are-ignored.md)
+- [`read_parquet` shifted the rows of a `list_view` column](bugs/tables/parquet-list-view-shifts-rows.md)
+- [A change stream expired once each voter had lost a write to a failover](bugs/tables/past-isolations-expire-stream.md)
 - [A run that was paused before its first checkpoint wrote everything again](bugs/tables/paused-run-starts-after-its-repetition.md)
 - [A periodic dump silently continued a failed one](bugs/tables/periodic-dump-is-stale.md)
 - [The progress line overwrote a dump's header](bugs/tables/progress-line-corrupts-dump.md)
+- [A publication froze its table for as long as half of the voters were down](bugs/tables/publication-is-never-aborted.md)
+- [A raw write of a row key bypassed the catalog](bugs/tables/raw-row-key-bypasses-catalog.md)
+- [The Python readers mixed two models if a file was saved again](bugs/tables/reader-mixes-rewritten-file.md)
+- [The Python readers refused ordinary files](bugs/tables/readers-refuse-ordinary-files.md)
 - [A republished version refused a put](bugs/tables/refusal-after-a-rollback.md)
+- [A `drop_table()` that had raised `ConflictError` deleted the live table](bugs/tables/refused-command-takes-effect-later.md)
 - [A drop that reported "no effect" had dropped the table](bugs/tables/refused-drop-takes-effect.md)
+- [An import that was repeated after a publication overwrote the new version](bugs/tables/repeated-import-overwrites-new-version.md)
 - [Parts of a restore that were repeated together refused each other](bugs/tables/repeated-parts-of-a-restore.md)
+- [The repetition of a finished import or restore reverted newer writes](bugs/tables/repetition-of-a-finished-run.md)
+- [A write to a replaced version got `kUnknownOutcome` instead of `kTableReplaced`](bugs/tables/replaced-write-has-unknown-outcome.md)
 - [`restore --merge` deleted live keys](bugs/tables/restore-deletes-live-keys.md)
+- [Ctrl-C did not stop a restore or an import from Python](bugs/tables/restore-ignores-interrupt.md)
 - [A restore brought table IDs back](bugs/tables/restore-reuses-table-ids.md)
 - [An import that was repeated after another one mixed both](bugs/tables/resumed-import-mixes-two-inputs.md)
 - [A repeated restore skipped deleted keys that had expiry times](bugs/tables/resumed-restore-skips-expiring-keys.md)
+- [A resumed import or restore skipped rows that another job had replaced](bugs/tables/resumption-skips-replaced-rows.md)
+- [Release 0.4.0 accepted an upgraded directory, and lost its new tables](bugs/tables/rollback-skips-catalog-commands.md)
 - [A run that was refused for space twice needed `--overwrite`](bugs/tables/second-refusal-needs-overwrite.md)
 - [A second dump or export rewrote the published output](bugs/tables/second-run-rewrites-published-output.md)
+- [No catalog command completed if etcd took over 0.5 s per call](bugs/tables/slow-etcd-fails-commands.md)
 - [A paused restore kept writing, and two restores mixed their rows](bugs/tables/superseded-restore-keeps-writing.md)
 - [A table's lease did not end while its machine was suspended](bugs/tables/table-lease-survives-suspend.md)
+- [After `restore --table` into a new cluster, table IDs counted from 1](bugs/tables/table-restore-starts-ids-at-one.md)
+- [A restore failed as "taken over" after 1,024 imports of other tables](bugs/tables/unrelated-imports-supersede-restore.md)
+- [A 16-bit table with over 262,144 elements per row refused every update](bugs/tables/wide-half-rows-refuse-updates.md)
 
 ### bugs/tooling
 
+- [`--check-config` accepted limits with which no node starts](bugs/tooling/check-config-accepts-unusable-limits.md)
+- [The command line misread empty arguments, and those that start with -h](bugs/tooling/cli-misreads-arguments.md)
 - [Two fault tests failed while their machine was being suspended](bugs/tooling/fault-tests-assume-a-steady-wall-clock.md)
+- [`/health` said `ok` on a node without a slot map](bugs/tooling/health-passes-without-a-slot-map.md)
 - [The ioredis test program sometimes never exited](bugs/tooling/ioredis-test-never-exits.md)
+- [`slotkv local` on a copied directory controlled the original's processes](bugs/tooling/local-copy-controls-original.md)
 - [A stopped local cluster could not recover from the loss of etcd's data](bugs/tooling/local-start-after-etcd-loss.md)
 - [`local start` failed after `remove-node`](bugs/tooling/local-start-after-remove-node.md)
+- [AddressSanitizer could not see a use after release in the pools](bugs/tooling/pools-hide-use-after-release.md)
 - [`put` stored a truncated value after a read error](bugs/tooling/put-stores-truncated-input.md)
 - [Planted bugs that few seeds catch](bugs/tooling/rarely-caught-planted-bugs.md)
 - [The runbook's restart of a full cluster waited for its last node](bugs/tooling/restart-awaits-a-suspended-node.md)
 - [A failed start made its settings permanent](bugs/tooling/settings-that-a-failed-start-made-permanent.md)
 - [The slow log's test raced with the first lease](bugs/tooling/slow-log-test-raced-with-first-lease.md)
 - [The operator's tools reported health that they did not know of](bugs/tooling/tools-report-false-health.md)
+- [`wait-healthy` and `top` trusted whatever answered at a node's address](bugs/tooling/tools-trust-any-answer.md)
 - [`verify` never passed while a few rows were rewritten](bugs/tooling/verify-with-hot-rows.md)

@@ -10,7 +10,7 @@ import time
 import pytest
 import redis
 
-import slotkv
+from harness.bulk import import_client_package
 from harness.known_bugs import expect_known_bug, mark_known_bug
 from harness.programs import MIB, wait_until
 from harness.wire import encode_command
@@ -196,7 +196,7 @@ def test_native_write_does_not_close_a_probed_connection(cluster):
     stop_event = threading.Event()
 
     def use_lock():
-        with slotkv.Client(cluster.get_address(LEADER)) as client:
+        with import_client_package().Client(cluster.get_address(LEADER)) as client:
             while not stop_event.wait(0.01):
                 if client.put(key, b"native", if_absent=True):
                     client.delete(key)
