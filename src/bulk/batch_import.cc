@@ -41,8 +41,19 @@ class BatchSource final : public RowSource {
   uint64_t GetBufferedCount() const { return buffered_count_; }
   // Requires: IsAtEnd(), and no row has been read.
   bool IsInputStored(const Table& table) const {
-    return std::ranges::all_of(batches_,
-                               [&](const Rows& rows) { return AreRowsStored(table, rows); });
+    RowComparison comparison;
+    for (const Rows& rows : batches_) comparison.CompareRows(table, rows);
+    return comparison.AreRowsStored();
+  }
+  // Like IsInputStored(), for an input of any size. No row can be read afterwards.
+  bool ReadAndCompareInput(const Table& table) {
+    RowComparison comparison;
+    while (comparison.CanMatch()) {
+      const Rows rows = ReadRows(0, kMiB / row_bytes_ + 1);
+      if (rows.ids.empty()) break;
+      comparison.CompareRows(table, rows);
+    }
+    return comparison.AreRowsStored();
   }
 
   uint64_t GetContentsId() const override { return contents_id_; }
@@ -52,21 +63,21 @@ class BatchSource final : public RowSource {
 
   bool PrepareResumption(const WriteCheckpoint::State& state) override {
     uint64_t checksum = 0;
-    bool is_stored = true;
+    RowComparison comparison;
     for (uint64_t row = 0; row < state.written_position;) {
       const Rows rows =
           ReadRows(row, std::min(kMiB / row_bytes_ + 1, state.written_position - row));
       if (rows.ids.empty()) throw InputMismatch();
       checksum = ExtendChecksum(checksum, rows);
       row += rows.GetRowCount();
-      if (compared_table_ && is_stored) is_stored = AreRowsStored(*compared_table_, rows);
+      if (compared_table_) comparison.CompareRows(*compared_table_, rows);
     }
     repeated_rows_ =
         ReadRows(state.written_position, state.GetReservedPosition() - state.written_position);
     if (ExtendChecksum(checksum, repeated_rows_) != state.input_checksum) {
       throw InputMismatch();
     }
-    if (!is_stored) ThrowAmbiguousRepetition(kOtherImportCause);
+    if (!comparison.AreRowsStored()) ThrowAmbiguousRepetition(kOtherImportCause);
     return true;
   }
 
@@ -149,17 +160,20 @@ ImportPlan PlanImport(Client& client, ImportTarget& target, BatchSource& source,
   } else if (const auto contents_id = target.FindFinishedContentsId(input_id)) {
     source.BufferIdentifyingRows();
     if (source.GetContentsId() != *contents_id) return plan;
-    if (!source.IsAtEnd() && !table.GetInfo().is_importing) {
+    const bool is_hidden = table.GetInfo().is_importing;
+    // The receipt does not cover the rest of the input, so only the stored rows can identify it.
+    if (!source.IsAtEnd() && !is_hidden &&
+        !(options.should_resume && source.ReadAndCompareInput(table))) {
       ThrowError(
           "a finished import into this table began with the same {} MiB of rows, so this may be "
-          "its "
-          "repetition. Pass --restart to write these batches, also over newer writes",
+          "its repetition. Pass --restart to write these batches, also over newer writes",
           kIdentifyingBytes / kMiB);
     }
     if (options.should_resume && source.IsAtEnd()) {
       plan.finished_result = {table.GetInfo(), source.GetBufferedCount()};
-    } else if (!table.GetInfo().is_importing && !source.IsInputStored(table)) {
-      ThrowFinishedRepetition("rows may have changed since");
+    } else if (!is_hidden) {
+      if (!source.IsInputStored(table)) ThrowFinishedRepetition("rows may have changed since");
+      target.PlanRewrite(plan);
     }
   }
   return plan;

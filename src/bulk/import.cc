@@ -5,6 +5,7 @@
 #include <fmt/core.h>
 
 #include <cstring>
+#include <map>
 #include <memory>
 
 #include "base/bytes.h"
@@ -43,13 +44,28 @@ class DuplicateOrder {
   absl::flat_hash_map<std::pair<uint64_t, uint64_t>, uint64_t> end_rows_;
 };
 
+// Inputs with equal IDs share the key of their checkpoint. Copies the checkpoint of other contents
+// to the key of its `contents_id`, where a repetition of that import finds it.
+void PreserveReplacedCheckpoint(Client& client, const ImportPlan& plan, const Job& job) {
+  const protocol::TableRecord& table = job.GetTable();
+  if (table.state == protocol::TableState::kImporting) return;
+  std::optional<WriteCheckpoint::State> state =
+      WriteCheckpoint(client, table.id, plan.command.input_id).GetState();
+  if (!state || state->contents_id == plan.contents_id || state->GetReservedPosition() == 0) return;
+  state->token = job.GetToken();
+  WriteCheckpoint checkpoint(client, table.id, state->contents_id);
+  checkpoint.Save(*std::move(state));
+}
+
 // Returns the checkpoint of `job`, after its first save.
 WriteCheckpoint TakeOverCheckpoint(Client& client, RowSource& source, const ImportPlan& plan,
                                    const Job& job, const ImportOptions& options) {
   // An earlier run may have advanced since the plan was made.
   WriteCheckpoint earlier(client, job.GetTable().id, plan.earlier_input_id);
   WriteCheckpoint::State state = earlier.GetState().value_or(WriteCheckpoint::State{});
-  if (plan.should_resume && state.GetReservedPosition() > 0 && source.PrepareResumption(state)) {
+  const bool is_resumed =
+      plan.should_resume && state.GetReservedPosition() > 0 && source.PrepareResumption(state);
+  if (is_resumed) {
     options.on_notice(fmt::format("Resuming after {} rows.", state.written_position));
     state.needs_comparison = plan.needs_comparison && !state.ranges.empty();
   } else {
@@ -57,6 +73,9 @@ WriteCheckpoint TakeOverCheckpoint(Client& client, RowSource& source, const Impo
   }
   state.token = job.GetToken();
   state.contents_id = plan.contents_id;
+  if (!is_resumed || plan.earlier_input_id != plan.command.input_id) {
+    PreserveReplacedCheckpoint(client, plan, job);
+  }
   WriteCheckpoint checkpoint(client, job.GetTable().id, plan.command.input_id);
   checkpoint.Save(std::move(state));
   if (earlier.GetState() && plan.earlier_input_id != plan.command.input_id) earlier.Remove();
@@ -68,7 +87,9 @@ WriteCheckpoint TakeOverCheckpoint(Client& client, RowSource& source, const Impo
 void CompareRepeatedRows(const Table& table, const Rows& rows, WriteCheckpoint& checkpoint) {
   WriteCheckpoint::State state = *checkpoint.GetState();
   if (!std::exchange(state.needs_comparison, false)) return;
-  if (!AreRowsStored(table, rows)) ThrowAmbiguousRepetition(kOtherImportCause);
+  RowComparison comparison;
+  comparison.CompareRows(table, rows);
+  if (!comparison.AreRowsStored()) ThrowAmbiguousRepetition(kOtherImportCause);
   checkpoint.Save(std::move(state));
 }
 
@@ -107,6 +128,75 @@ uint64_t WriteRows(RowSource& source, const Table& table, ResumableWriter& write
   }
 }
 
+// Writes each row on the condition that it is stored, which renews its time to live. Returns the
+// count of rows, or throws if one has changed. No row changes, so it needs no job or checkpoint.
+uint64_t RewriteStoredRows(Client& client, RowSource& source, const TableInfo& table,
+                           const ImportOptions& options) {
+  struct Storage {
+    Rows rows;
+    std::vector<protocol::RowKeyBuffer> keys;
+    std::vector<size_t> row_indexes;  // Of each item.
+    std::vector<bool> is_stored;      // Of each item.
+  };
+  std::map<uint64_t, std::shared_ptr<Storage>> batches;  // In flight, by their end row.
+  const auto record_failures = [&](std::span<const WriteItem> items, uint64_t end_row) {
+    for (size_t index = 0; index < items.size(); ++index) {
+      const Status status = items[index].status;
+      if (status != Status::kOk && status != Status::kConditionFailed) ThrowWriteFailure(status);
+      batches.at(end_row)->is_stored[index] = status == Status::kOk;
+    }
+  };
+  WritePipeline pipeline(client, {.max_rate = options.max_rate, .has_row_keys = true}, 0,
+                         record_failures);
+  RowComparison comparison;
+  const auto compare_finished_batches = [&] {
+    while (!batches.empty() && batches.begin()->first <= pipeline.GetWrittenPosition()) {
+      const Storage& batch = *batches.begin()->second;
+      for (size_t index = 0; index < batch.is_stored.size(); ++index) {
+        comparison.AddResult(batch.rows.GetIds(batch.row_indexes[index]), batch.is_stored[index]);
+      }
+      batches.erase(batches.begin());
+    }
+  };
+  const size_t row_bytes = table.schema.GetRowBytes();
+  uint64_t row = 0;
+  while (comparison.CanMatch()) {
+    if (options.on_progress) options.on_progress(row);
+    // An item has its row twice: as the value and as the expected value.
+    const auto storage =
+        std::make_shared<Storage>(Storage{source.ReadRows(row, pipeline.PlanBatch(2 * row_bytes))});
+    const size_t row_count = storage->rows.GetRowCount();
+    if (row_count == 0) break;
+    storage->keys.resize(row_count);
+    std::vector<WriteItem> items;
+    // A client accepts one conditional item per key, so a batch has only the last row of an ID.
+    absl::flat_hash_set<std::string_view> later_keys;
+    for (size_t index = row_count; index-- > 0;) {
+      const std::string_view key =
+          protocol::EncodeRowKey(table.table_id, storage->rows.GetIds(index), storage->keys[index]);
+      if (!later_keys.insert(key).second) continue;
+      storage->row_indexes.push_back(index);
+      const std::string_view value(&storage->rows.bytes[index * row_bytes], row_bytes);
+      items.push_back({.key = key,
+                       .value = value,
+                       .condition = Condition::kIfEqual,
+                       .time_to_live = table.schema.time_to_live,
+                       .expected_value = value});
+    }
+    storage->is_stored.resize(items.size(), true);
+    row += row_count;
+    batches[row] = storage;
+    pipeline.WaitForRoom(row_count);
+    pipeline.SubmitItems(std::move(items), row, storage);
+    compare_finished_batches();
+  }
+  pipeline.WaitUntilWritten();
+  compare_finished_batches();
+  if (!comparison.AreRowsStored()) ThrowFinishedRepetition("rows have changed since");
+  source.CheckContentsUnchanged();
+  return row;
+}
+
 }  // namespace
 
 uint64_t ExtendChecksum(uint64_t checksum, const Rows& rows) {
@@ -122,26 +212,35 @@ uint64_t ExtendChecksum(uint64_t checksum, const Rows& rows) {
   return checksum;
 }
 
-bool AreRowsStored(const Table& table, const Rows& rows) {
+void RowComparison::CompareRows(const Table& table, const Rows& rows) {
+  if (!can_match_) return;
   const size_t row_bytes = table.GetInfo().schema.GetRowBytes();
   std::vector<char> stored_bytes(rows.bytes.size());
   std::vector<Status> statuses(rows.GetRowCount());
   table.GetRows(rows.ids, stored_bytes, statuses);
-  absl::flat_hash_set<std::pair<uint64_t, uint64_t>> later_ids;
-  for (size_t index = statuses.size(); index-- > 0;) {
+  for (size_t index = 0; index < statuses.size(); ++index) {
     const Status status = statuses[index];
-    if (status == Status::kNotFound || status == Status::kRowSizeMismatch) return false;
+    if (status == Status::kNotFound || status == Status::kRowSizeMismatch) {
+      can_match_ = false;
+      return;
+    }
     if (status != Status::kOk) {
       ThrowError("a read failed: {} Repeat the command to resume.", DescribeStatus(status));
     }
-    const std::span<const uint64_t> id = rows.GetIds(index);
     const size_t offset = index * row_bytes;
-    if (later_ids.emplace(id.front(), id.back()).second &&
-        std::memcmp(&stored_bytes[offset], &rows.bytes[offset], row_bytes) != 0) {
-      return false;
-    }
+    AddResult(rows.GetIds(index),
+              std::memcmp(&stored_bytes[offset], &rows.bytes[offset], row_bytes) == 0);
   }
-  return true;
+}
+
+void RowComparison::AddResult(std::span<const uint64_t> id, bool is_stored) {
+  if (is_stored) {
+    differing_ids_.erase({id.front(), id.back()});
+  } else if (differing_ids_.size() < kMaxDifferingIdCount) {
+    differing_ids_.emplace(id.front(), id.back());
+  } else {
+    can_match_ = false;
+  }
 }
 
 ImportResult ExecuteImport(Client& client, Client& row_client, RowSource& source,
@@ -149,6 +248,11 @@ ImportResult ExecuteImport(Client& client, Client& row_client, RowSource& source
   if (plan.finished_result) {
     options.on_notice(std::string(kFinishedInputNotice));
     return *plan.finished_result;
+  }
+  if (plan.rewritten_table) {
+    if (plan.replaces_job) Job(client, plan.command).FinishImport(source.GetContentsId());
+    return {*plan.rewritten_table,
+            RewriteStoredRows(row_client, source, *plan.rewritten_table, options)};
   }
   const Job job(client, plan.command);
   // Another client may have created the table since the plan was made. The job has then ended no

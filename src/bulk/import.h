@@ -2,6 +2,8 @@
 // docs/bulk-data.md. Every function throws if the cluster or the source fails.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <functional>
 #include <limits>
 #include <span>
@@ -29,8 +31,24 @@ struct Rows {
 // the input is divided into batches.
 uint64_t ExtendChecksum(uint64_t checksum, const Rows& rows);
 
-// Returns whether `table` has the last of `rows` for each of their IDs.
-bool AreRowsStored(const Table& table, const Rows& rows);
+// Determines whether a table has the last row of each ID of an input. Add the rows in input order.
+class RowComparison {
+ public:
+  // Reads the IDs of `rows` from `table`.
+  void CompareRows(const Table& table, const Rows& rows);
+  void AddResult(std::span<const uint64_t> id, bool is_stored);
+
+  // Returns false once AreRowsStored() is false regardless of later rows.
+  bool CanMatch() const { return can_match_; }
+  bool AreRowsStored() const { return can_match_ && differing_ids_.empty(); }
+
+ private:
+  static constexpr size_t kMaxDifferingIdCount = 200'000;  // Bounds the memory.
+
+  // The IDs whose latest row differs. A later row of the input may still match.
+  absl::flat_hash_set<std::pair<uint64_t, uint64_t>> differing_ids_;
+  bool can_match_ = true;
+};
 
 class RowSource {
  public:
@@ -80,6 +98,10 @@ struct ImportPlan {
   bool needs_comparison = false;  // See WriteCheckpoint::State.
   // Set if the caller has chosen to write nothing, since an earlier run has written these rows.
   std::optional<ImportResult> finished_result;
+  // Set to the visible table if an earlier run has written these rows, and the table has them all.
+  // The run then writes each row only if it is unchanged, so it reverts no concurrent change.
+  std::optional<TableInfo> rewritten_table;
+  bool replaces_job = false;  // For `rewritten_table`: it has an unfinished job of the same name.
 };
 
 // `row_client` is a second client of the cluster. It is closed if it is interrupted.

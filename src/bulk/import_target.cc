@@ -136,6 +136,13 @@ std::optional<uint64_t> ImportTarget::FindFinishedContentsId(uint64_t input_id) 
   return receipt == receipts.end() ? std::nullopt : std::optional(receipt->contents_id);
 }
 
+void ImportTarget::PlanRewrite(ImportPlan& plan) const {
+  plan.rewritten_table = client::MakeTableInfo(*table_);
+  plan.replaces_job = std::ranges::any_of(catalog_.jobs, [&](const protocol::JobRecord& job) {
+    return job.table_id == table_->id && job.name == plan.command.name;
+  });
+}
+
 protocol::BeginJob ImportTarget::MakeCommand(std::string job_name, uint64_t input_id) const {
   for (const protocol::TableRecord& table : catalog_.tables) {
     if (!options_.creates_version || !IsUnfinishedVersion(table) || &table == table_) continue;

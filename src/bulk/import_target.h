@@ -27,6 +27,8 @@ class ImportTarget {
   // Returns ImportReceipt::contents_id of the last run of `input_id`, if that has finished and the
   // caller has not chosen to restart.
   std::optional<uint64_t> FindFinishedContentsId(uint64_t input_id) const;
+  // Completes `plan` for a finished input whose rows the visible table has. Requires: GetTable().
+  void PlanRewrite(ImportPlan& plan) const;
   // Also reports the unfinished versions that the import does not continue.
   protocol::BeginJob MakeCommand(std::string job_name, uint64_t input_id) const;
 

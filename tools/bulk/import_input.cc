@@ -80,13 +80,14 @@ bool ImportInput::HasPrefix(uint64_t row_count, uint64_t checksum) {
 
 bool ImportInput::IsPrefixStored(const Table& table, uint64_t row_count) {
   Progress progress("Compared", "rows");
-  for (uint64_t row = 0; row < row_count;) {
+  bulk::RowComparison comparison;
+  for (uint64_t row = 0; row < row_count && comparison.CanMatch();) {
     const Rows rows = ReadChunk(row, row_count);
-    if (!bulk::AreRowsStored(table, rows)) return false;
+    comparison.CompareRows(table, rows);
     row += rows.GetRowCount();
     progress.Update(row, static_cast<double>(row) / static_cast<double>(row_count));
   }
-  return true;
+  return comparison.AreRowsStored();
 }
 
 void ImportInput::CheckContentsUnchanged() {

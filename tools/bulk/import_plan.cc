@@ -147,13 +147,23 @@ class ImportPlanner {
     plan.should_resume = false;
     if (options_.should_resume) {
       plan.finished_result = {table.GetInfo(), input_.GetRowCount()};
-    } else if (!IsTableHidden() && !input_.IsPrefixStored(table, input_.GetRowCount())) {
-      bulk::ThrowFinishedRepetition("rows have changed since");
+    } else if (!IsTableHidden()) {
+      if (!input_.IsPrefixStored(table, input_.GetRowCount())) {
+        bulk::ThrowFinishedRepetition("rows have changed since");
+      }
+      target_.PlanRewrite(plan);
     }
   }
 
-  // Completes `plan` for contents that no checkpoint describes.
+  // Completes `plan` for contents that the checkpoint of `input_id_` does not describe.
   void PlanNewInput(ImportPlan& plan) const {
+    // An import with the same IDs has moved the checkpoint of these contents to this key.
+    if (bulk::WriteCheckpoint(client_, table_->id, plan.contents_id).GetState()) {
+      plan.earlier_input_id = plan.contents_id;
+      plan.should_resume = ResolveAmbiguity(bulk::kOtherImportCause);
+      return;
+    }
+
     // The job of an import of data format 3 has no input ID. It cannot resume, so only --restart
     // replaces it.
     const auto is_migrated_job = [prefix = FormatMigratedNamePrefix(input_)](const auto& job) {

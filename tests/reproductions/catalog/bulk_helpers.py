@@ -4,7 +4,7 @@ import shutil
 import subprocess
 
 import numpy as np
-from harness import require_condition, wait_until
+from harness import require_condition
 
 ROW_COUNT = 4000
 IDS = np.arange(ROW_COUNT)
@@ -12,27 +12,6 @@ IDS = np.arange(ROW_COUNT)
 
 def make_rows(value, row_count=ROW_COUNT):
     return np.full((row_count, 4), value, "float32")
-
-
-def save_array(cluster, name, array):
-    path = cluster.directory / f"{name}.npy"
-    np.save(path, array)
-    return path
-
-
-def run_successfully(cluster, *arguments):
-    result = cluster.run_tool(*arguments)
-    require_condition(result.returncode == 0, f"{arguments} failed: {result.stderr}")
-    return result
-
-
-def kill_tool(cluster, arguments, predicate):
-    """Runs `slotkv ARGUMENTS` at 500 keys per second, and kills it once `predicate` holds."""
-    process = subprocess.Popen(cluster.make_tool_command(*arguments, "--max-rate", 500))
-    cluster.processes.append(process)
-    require_condition(wait_until(predicate, 30) and process.poll() is None, "no run to interrupt")
-    process.kill()
-    process.wait()
 
 
 def count_values(client, name="items", ids=IDS):
