@@ -67,7 +67,8 @@ def test_restart_on_a_slow_link_only_delays_calls(partitionable_experiment):
     time.sleep(6)
     experiment.start_node(0)
     time.sleep(15)
-    with expect_known_bug():
+    # Calls may fail, but the checks of the answers and of the replicas must pass.
+    with expect_known_bug(match=r"(?s)\A(?!.*(slotkv-check|'verify'|slotkv-bench.*exited with 1))"):
         experiment.cluster.run_cli("cluster", "wait-healthy", "--timeout", 15)
         experiment.wait_until_settled()
         experiment.stop_load_and_check()

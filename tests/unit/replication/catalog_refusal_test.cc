@@ -61,6 +61,17 @@ TEST_P(CatalogRefusalTest, DeposedLeaderDoesNotRefuseARepublishedVersion) {
   EXPECT_EQ(PutRow(1).status, KeyStatus::kOk);
 }
 
+TEST_P(CatalogRefusalTest, DeposedLeaderDoesNotRefuseARetryToARepublishedVersion) {
+  Isolate(0);
+  SetRole({1, 2}, VersionRole::kPublished);
+  const ScriptedWrite& put = PutRow(0);
+  EXPECT_EQ(put.status, std::nullopt);
+  ASSERT_TRUE(Reconfigure({1, 2}));
+  RunFor(kHoldTimeout);
+  EXPECT_EQ(put.status, KeyStatus::kUnavailable);
+  EXPECT_EQ(PutRow(1).status, KeyStatus::kOk);
+}
+
 TEST_P(CatalogRefusalTest, RefusalDoesNotDecideARetryAfterARollback) {
   is_retry_ = false;
   EXPECT_EQ(PutRow(0).status, KeyStatus::kTableReplaced);
