@@ -188,6 +188,7 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [Checks of the final code](measurements/cluster/checks-of-the-final-code.md)
 - [Cost and independent checks of the new safety designs](measurements/cluster/checks-of-the-new-safety-designs.md)
 - [Comparing a large node with one-core nodes](measurements/cluster/core-scaling.md)
+- [Cost of the bug fixes to the main job](measurements/cluster/cost-of-the-fixes.md)
 - [What the last fixes of 0.3.0 cost the main job](measurements/cluster/cost-of-the-last-fixes.md)
 - [The main job on 24 and 200 nodes, with hedging](measurements/cluster/fanout-with-hedging.md)
 - [Figures of the clients, the bulk commands, failovers and TLS that earlier manuals gave](measurements/cluster/figures-of-earlier-manuals.md)
@@ -222,6 +223,7 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 ### bugs/backups
 
 - [The catalog's file had no reserved space after a copy or an upgrade](bugs/backups/catalog-lacks-reserved-space.md)
+- [Open: a cluster that starts from a cold copy reuses table IDs](bugs/backups/cold-copy-reuses-table-ids.md)
 - [A stored cursor continued on another version of its table](bugs/backups/cursor-crosses-versions.md)
 - [`dump` and `export` deleted files that had the names of their temporary files](bugs/backups/dump-deletes-foreign-files.md)
 - [A dump reported a timeout that had not expired](bugs/backups/dump-fails-before-timeout.md)
@@ -351,6 +353,7 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [Two overlapping drains put two voters in one rack](bugs/control/overlapping-drains-share-rack.md)
 - [A node exited with a false "another process registered"](bugs/control/registration-lost-in-a-rollback.md)
 - [The rejoin delay of a flapping node kept slots stopped](bugs/control/rejoin-delay-keeps-slots-stopped.md)
+- [Open: a removed node's directory rejoins under a reused ID](bugs/control/removed-directory-displaces-new-node.md)
 - [Nodes never learned of a replaced etcd member](bugs/control/replaced-etcd-members-are-unknown.md)
 - [A replacement machine waited for nodes that could not mark its predecessor down](bugs/control/replacement-awaits-spare-nodes.md)
 - [A node that died while etcd was paused did not rejoin](bugs/control/restart-after-an-etcd-pause.md)
@@ -536,6 +539,7 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [A replaced restore reverted puts after a change of leader](bugs/tables/late-retry-reaches-another-leader.md)
 - [Eight drops with `--max-rate` blocked every later drop](bugs/tables/limited-drops-block-others.md)
 - [`list_tables()` returned two live tables of one name](bugs/tables/listing-mixes-catalog-versions.md)
+- [`resume=True` was refused after a finished import of over 16 MiB](bugs/tables/long-finished-batches-cannot-resume.md)
 - [A long call for several tables lost its answered rows](bugs/tables/multi-table-timeout-loses-rows.md)
 - [A client of 0.2.0 turned an importing table into a dropped one](bugs/tables/old-client-discards-import.md)
 - [A drop of 0.2.0 emptied a table that was being imported](bugs/tables/old-drop-empties-hidden-table.md)
@@ -553,9 +557,11 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [A republished version refused a put](bugs/tables/refusal-after-a-rollback.md)
 - [A `drop_table()` that had raised `ConflictError` deleted the live table](bugs/tables/refused-command-takes-effect-later.md)
 - [A drop that reported "no effect" had dropped the table](bugs/tables/refused-drop-takes-effect.md)
+- [An input with a repeated ID could not be resumed or imported twice](bugs/tables/repeated-id-fails-comparison.md)
 - [An import that was repeated after a publication overwrote the new version](bugs/tables/repeated-import-overwrites-new-version.md)
 - [Parts of a restore that were repeated together refused each other](bugs/tables/repeated-parts-of-a-restore.md)
 - [The repetition of a finished import or restore reverted newer writes](bugs/tables/repetition-of-a-finished-run.md)
+- [A repeated import reverted a later import of the same IDs](bugs/tables/repetition-reverts-import-of-same-ids.md)
 - [A write to a replaced version got `kUnknownOutcome` instead of `kTableReplaced`](bugs/tables/replaced-write-has-unknown-outcome.md)
 - [`restore --merge` deleted live keys](bugs/tables/restore-deletes-live-keys.md)
 - [Ctrl-C did not stop a restore or an import from Python](bugs/tables/restore-ignores-interrupt.md)
@@ -564,6 +570,7 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [A repeated restore skipped deleted keys that had expiry times](bugs/tables/resumed-restore-skips-expiring-keys.md)
 - [A resumed import or restore skipped rows that another job had replaced](bugs/tables/resumption-skips-replaced-rows.md)
 - [Release 0.4.0 accepted an upgraded directory, and lost its new tables](bugs/tables/rollback-skips-catalog-commands.md)
+- [The repetition of a finished import reverted a concurrent write](bugs/tables/second-import-reverts-concurrent-write.md)
 - [A run that was refused for space twice needed `--overwrite`](bugs/tables/second-refusal-needs-overwrite.md)
 - [A second dump or export rewrote the published output](bugs/tables/second-run-rewrites-published-output.md)
 - [No catalog command completed if etcd took over 0.5 s per call](bugs/tables/slow-etcd-fails-commands.md)
@@ -578,6 +585,7 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [`--check-config` accepted limits with which no node starts](bugs/tooling/check-config-accepts-unusable-limits.md)
 - [The command line misread empty arguments, and those that start with -h](bugs/tooling/cli-misreads-arguments.md)
 - [Two fault tests failed while their machine was being suspended](bugs/tooling/fault-tests-assume-a-steady-wall-clock.md)
+- [A test ran `force-recover` before all nodes had rejoined](bugs/tooling/forced-recovery-test-raced-with-a-rejoin.md)
 - [`/health` said `ok` on a node without a slot map](bugs/tooling/health-passes-without-a-slot-map.md)
 - [The ioredis test program sometimes never exited](bugs/tooling/ioredis-test-never-exits.md)
 - [`slotkv local` on a copied directory controlled the original's processes](bugs/tooling/local-copy-controls-original.md)

@@ -156,6 +156,7 @@ def test_forced_recovery_continues_from_the_newest_catalog(cluster):
     for node in range(3):
         cluster.run_local("start-node", "--node", node)
     wait_until(lambda: "no node has version" in "".join(cluster.read_node_logs().values()))
+    wait_until(cluster.are_all_nodes_up)
     cluster.run_cli("cluster", "force-recover", "--accept-data-loss", "--stopped-nodes", "0,1,2")
     assert read_tables(cluster)[0].id == table_id
     assert create_table(cluster, "new") > max(lost_ids)

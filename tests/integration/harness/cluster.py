@@ -89,6 +89,15 @@ class Cluster:
         """Waits until every slot is on its target nodes, after which leaders do not change."""
         wait_until(lambda: self.get_cluster_status()["settled"])
 
+    def are_all_nodes_up(self):
+        """Returns whether each running process has registered, and sees every node as up."""
+        def get_status(node):
+            return json.loads(self.programs.run_command(
+                "slotkv", "cluster", "status", "--json", "--seed", node["address"]).stdout)
+
+        return all(status["registered"] and {node["state"] for node in status["nodes"]} == {"up"}
+                   for status in map(get_status, self.get_local_status()["nodes"]))
+
     def get_peak_resident_bytes(self, node):
         status = pathlib.Path(f"/proc/{self.get_pids()[node]}/status").read_text()
         return int(re.search(r"VmHWM:\s*(\d+) kB", status)[1]) * KIB

@@ -1,0 +1,40 @@
+# Cost of the bug fixes to the main job
+
+`d1dd217` precedes the fixes, and `6581b23a` is 66 commits later. They ran alternately on a separate machine of 32 vCPUs
+(AMD EPYC, otherwise idle, on a shared host), three times each, without warm-up runs. Each used its own release build and generator.
+
+```sh
+make build && scripts/install_packages.sh bench
+/usr/bin/python3 -m benchmarks metric ranking_memory --size-divisor 2
+```
+
+Three nodes of 2 cores held 1.5 M keys on three replicas, and the generator had 16 threads. Trials took the default 3 s, and each
+confirmation 30 s. The table lists every run in order. Rates are in k lookups/s per core; latencies are at the bounded rate.
+
+| Run | Commit | Bounded rate | Peak | Peak with half the generator threads / peak | Batch p99, us | Batch p99.99, us | Update p99, ms |
+|---|---|---|---|---|---|---|---|
+| 1 | `d1dd217` | 592.7 | 728 | 1.32 | 412 | 901 | 15.3 |
+| 2 | `6581b23a` | 580.7 | 890 | 1.07 | 426 | 807 | 14.6 |
+| 3 | `d1dd217` | 571.3 | 740 | 1.28 | 369 | 791 | 15.1 |
+| 4 | `6581b23a` | 570.0 | 913 | 0.985 | 346 | 1,475 | 14.5 |
+| 5 | `d1dd217` | 578.8 | 836 | 1.15 | 301 | 741 | 14.5 |
+| 6 | `6581b23a` | 539.7 | 828 | 1.04 | 483 | 1,769 | 16.5 |
+
+Every run exited with status 0, and none had a failed key or dropped batch at its bounded rate. Steal time was at most 0.26 s per search.
+
+- The later commit had the lower bounded rate in all three pairs, by 2.0, 0.2 and 6.8%, and its median is 0.2% below the earlier
+  commit's range. The ranges overlap, so three runs neither establish nor exclude a cost of a few percent.
+- Its higher peak is no evidence of a gain: with half the generator threads, `d1dd217` reached about 950 to 960 k, and `6581b23a` 860 to 950 k.
+- An earlier measurement gave 711 k (657 to 721) for `d1dd217`. The same commit is 19% lower here. The cause was not investigated;
+  compare only within this table.
+
+## Figures
+
+| Median and range | `d1dd217` | `6581b23a` | Ratio |
+|---|---|---|---|
+| Bounded rate, k lookups/s per core | 579 (571-593) | 570 (540-581) | 0.985 |
+| Peak, k lookups/s per core | 740 (728-836) | 890 (828-913) | 1.20 |
+| Batch p99, us | 369 (301-412) | 426 (346-483) | 1.15 |
+| Update p99, ms | 15.1 (14.5-15.3) | 14.6 (14.5-16.5) | 0.97 |
+
+The ranges overlap in every row.
