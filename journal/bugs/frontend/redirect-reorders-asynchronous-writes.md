@@ -20,3 +20,14 @@ get a redirect again, and one timeout took 9 s instead of 3.
 **Still open.** A reload of the map between two commands, and a slot that arrives in the middle of a pipeline that was sent at once.
 
 **Test.** `ConnectionThatOverlapsWritesIsForwardedInsteadOfRedirected`.
+
+## Open: two regressions of this fix
+
+An independent model tester of the fix showed both on the real programs, and 0.4.0 has neither. A long pipeline arrives in several reads, so redis-py's connections are switched too.
+
+| Steps | Result | Cause |
+|---|---|---|
+| A slot has moved. A pipeline has `SET k` of that slot, 30 `SET`s of 512 bytes to another, and `DEL k`. | `k` exists afterwards, in every run. | The connection is switched after the `SET` got `MOVED`. The `DEL` is forwarded, and the client repeats the `SET` later. |
+| One pipeline of 2,000 keys; later a node is added and gets slots. | `scan_iter()` returns 1,759 keys, without an error. | The switch is permanent, so the client never reloads its map, but `SCAN` still covers one node. |
+
+These need no race, so they are worse than the bug that was fixed. They were found after the last full run of the tests had begun, and neither has a test yet. The next change should keep redirecting a slot once the connection has had `MOVED` for it, and never switch redis-py, or else undo this fix.
