@@ -28,7 +28,6 @@ struct ClientState {
   uint8_t authentication_failure_count = 0;
   PasswordDigest password_digest{};
   bool allows_follower_reads = false;
-  bool pipelines_writes = false;  // More of its input has arrived during a RESP write.
   bool expects_keep_alive = false;
   bool has_used_keys = false;      // It counts in NodeState::primary_pins.
   bool is_in_transaction = false;  // Between MULTI and EXEC or DISCARD.

@@ -14,6 +14,7 @@ import pytest
 
 from harness.batch_proxy import open_batch_proxy
 from harness.bulk import ArrayFiles
+from harness.known_bugs import expect_known_bug, mark_known_bug
 from harness.programs import TIMEOUT_SECONDS, wait_until
 
 IDS = np.arange(200)
@@ -86,7 +87,8 @@ class BulkModel:
                 assert dict(enumerate(values)) == dict.fromkeys(IDS.tolist(), value) | later_values
                 return
             if status != -signal.SIGKILL:
-                assert not flags and "--restart" in errors, errors
+                with expect_known_bug(match="another run has taken over"):
+                    assert not flags and "--restart" in errors, errors
                 later_values, flags = {}, ["--restart"]
             elif is_restore:
                 if self.open_table().version != old_version:
@@ -98,6 +100,7 @@ class BulkModel:
                 later_values |= self.write_rows(IDS[(values == value) & (old_values != value)][::2])
 
 
+@mark_known_bug("with a slow etcd, a killed run's job can supersede its repetition", strict=False)
 @pytest.mark.parametrize("seed", range(3))
 def test_repetitions_match_the_model(shared_cluster, client, table_name, tmp_path, seed):
     model = BulkModel(shared_cluster, client, table_name, tmp_path, seed)

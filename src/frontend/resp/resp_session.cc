@@ -82,14 +82,12 @@ bool FailRepeatedRead(Operation& operation) {
 RespSession::RespSession(Connection& connection)
     : connection_(connection),
       core_(connection.GetCore()),
-      forwards_commands_(core_.GetNode().ForwardsCommands() ||
-                         connection.GetClient().pipelines_writes) {}
+      forwards_commands_(core_.GetNode().ForwardsCommands()) {}
 
 size_t RespSession::ProcessInput(std::string_view input) {
   if (connection_.GetShedder().IsActive() || !detached_command_.empty()) [[unlikely]] {
     return ShedInput(input);
   }
-  if (!forwards_commands_ && order_.HasWrites()) DisableRedirects();
   protocol::RespCommand& command = core_.GetCommand();
   const ReadStage& stage = core_.GetReadPath().GetStage();
   size_t offset = 0;  // The staged commands begin here.
@@ -300,10 +298,6 @@ void RespSession::DiscardResults() {
     Operation& operation = operations_.Pop();
     if (operation.is_done || operation.is_queued) connection_.ReleaseOperation(operation);
   }
-}
-
-void RespSession::DisableRedirects() {
-  forwards_commands_ = connection_.GetClient().pipelines_writes = true;
 }
 
 CommandRouter& RespSession::GetRouter() {

@@ -175,7 +175,7 @@ FakeNode& FrontendTest::GetPeerNode() {
 std::unique_ptr<FakeNode> FrontendTest::StartNode(simulation::Process& process, NodeId node,
                                                   const server::FrontendOptions& options) {
   std::vector<io::RequestChannel*> request_channels;
-  if (options.resp_topology == server::RespTopology::kSingle || has_peer_port_) {
+  if (options.resp_topology == server::RespTopology::kSingle) {
     io::PeerNetwork& network = *networks_.emplace_back(
         io::PeerNetwork::Create({.node = node, .listen_address = fmt::format("node{}:7001", node)},
                                 process.GetControlLoop(), process.GetServingLoops())

@@ -98,7 +98,6 @@ class FrontendTest : public testing::Test {
                                    .resp_topology = server::RespTopology::kLeaders,
                                    .memory_bytes = 6 * kMiB};
   replication::ReadMode read_mode_ = replication::ReadMode::kLease;
-  bool has_peer_port_ = false;  // The topology `kSingle` always has one.
   std::unique_ptr<simulation::Process> server_process_;
   std::unique_ptr<simulation::Process> client_process_;
   std::unique_ptr<simulation::Process> peer_process_;  // Null until GetPeerNode().

@@ -64,31 +64,15 @@ TEST_F(SlotOrderTest, FencesOfManyBatchConnectionsStayNearTheBudget) {
             2 * GetStatistic("mem_clients_limit") + kClientCount * 5 * int64_t{kKiB});
 }
 
-TEST_F(SlotOrderTest, ConnectionThatOverlapsWritesIsForwardedInsteadOfRedirected) {
-  has_peer_port_ = true;
-  FakeNode& leader = GetPeerNode();
-  GetNode().SetRoute("a", RouteKind::kRedirect);
-  GetNode().write_delay = 10ms;
-  TestClient& client = Connect();
-  EXPECT_THAT(client.Execute({"SET", "a", "1"}), StartsWith("-MOVED"));
-  client.Send("SET c 1\r\n");
-  world_.RunFor(5ms);
-  client.Send("SET a 2\r\n");
-  ExpectReplies(client, {"+OK", "+OK"});
-  EXPECT_EQ(leader.entries["a"].value, "2");
-  EXPECT_EQ(client.Execute({"GET", "a"}), EncodeBulk("2"));
-}
-
-TEST_F(SlotOrderTest, HeldWriteFollowsTheRetryOfItsPredecessor) {
-  has_peer_port_ = true;
+TEST_F(SlotOrderTest, CancelsAHeldWriteWhenItsPredecessorTimesOut) {
   GetNode().SetRoute("a", RouteKind::kHold);
   world_.Schedule(3500ms, [this] { GetNode().SetRoute("a", RouteKind::kServe); });
   TestClient& client = Connect();
   client.Send("SET a 1\r\n");
   world_.RunFor(2s);
   client.Send("SET a 2\r\n");
-  ExpectReplies(client, {"+OK", "+OK"});
-  EXPECT_EQ(GetNode().entries["a"].value, "2");
+  ExpectReplies(client, {"-TRYAGAIN", "-TRYAGAIN"});
+  EXPECT_FALSE(GetNode().entries.contains("a"));
 }
 
 TEST_F(SlotOrderTest, ContinuesAfterARefusalThatClientsDoNotRetry) {
