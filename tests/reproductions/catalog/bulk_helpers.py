@@ -4,7 +4,7 @@ import shutil
 import subprocess
 
 import numpy as np
-from harness import require_condition
+from harness import require_condition, wait_until
 
 ROW_COUNT = 4000
 IDS = np.arange(ROW_COUNT)
@@ -12,6 +12,27 @@ IDS = np.arange(ROW_COUNT)
 
 def make_rows(value, row_count=ROW_COUNT):
     return np.full((row_count, 4), value, "float32")
+
+
+def save_array(cluster, name, array):
+    path = cluster.directory / f"{name}.npy"
+    np.save(path, array)
+    return path
+
+
+def run_successfully(cluster, *arguments):
+    result = cluster.run_tool(*arguments)
+    require_condition(result.returncode == 0, f"{arguments} failed: {result.stderr}")
+    return result
+
+
+def kill_tool(cluster, arguments, predicate):
+    """Runs `slotkv ARGUMENTS` at 500 keys per second, and kills it once `predicate` holds."""
+    process = subprocess.Popen(cluster.make_tool_command(*arguments, "--max-rate", 500))
+    cluster.processes.append(process)
+    require_condition(wait_until(predicate, 30) and process.poll() is None, "no run to interrupt")
+    process.kill()
+    process.wait()
 
 
 def count_values(client, name="items", ids=IDS):
@@ -49,3 +70,23 @@ def take_cold_copy(cluster):
         restart_cluster(cluster)
 
     return roll_back
+
+
+def make_import_command(cluster, file_name, rows):
+    return ["import", "--table", "items", "--rows", save_array(cluster, file_name, rows)]
+
+
+def has_written_rows(client):
+    """Returns whether the newest version of `items`, which may be hidden, has its row 100."""
+    import slotkv
+
+    try:
+        return client.list_versions("items")[-1][0].get_rows(IDS[100:101])[1].all()
+    except (slotkv.Error, IndexError):
+        return False
+
+
+def publish_version(client, value):
+    version = client.create_version("items", "float32", 4)
+    version.put_rows(IDS, make_rows(value))
+    client.publish([version])
