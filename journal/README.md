@@ -205,6 +205,7 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [Release 0.3.0 on 3 to 200 machines](measurements/cluster/separate-machines-0.3.0.md)
 - [Does the rate per node hold on 48 machines?](measurements/cluster/separate-machines-0.4.0.md)
 - [Long simulator runs](measurements/cluster/simulation-runs.md)
+- [The state of the bugs of 0.4.0](measurements/cluster/state-of-the-bugs-of-0.4.0.md)
 
 ### measurements/storage
 
@@ -399,7 +400,7 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [Pipelined GETs returned an older value after a newer one](bugs/frontend/pipelined-gets-go-backwards.md)
 - [Behind a proxy, a resent `GETDEL` lost its value](bugs/frontend/proxy-hides-a-client-timeout.md)
 - [QUIT dropped the replies that a client read slowly](bugs/frontend/quit-drops-slowly-read-replies.md)
-- [With redirects, a `DEL` overtook the `SET` before it](bugs/frontend/redirect-reorders-asynchronous-writes.md)
+- [Open: with redirects, a `DEL` overtakes the `SET` before it](bugs/frontend/redirect-reorders-asynchronous-writes.md)
 - [Two kinds of redis-py cluster client never failed over](bugs/frontend/redis-py-cannot-leave-its-primary.md)
 - [redis-py 4.3 keeps failing after one failover (open)](bugs/frontend/redis-py-keeps-a-foreign-connection.md)
 - [A rejected connection had the ID of an accepted one](bugs/frontend/rejected-connection-shares-an-id.md)
@@ -532,6 +533,7 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [Imported rows got a time to live that the caller had not asked for](bugs/tables/import-changes-table-options.md)
 - [An import seemed to exceed its rate after a drain](bugs/tables/import-exceeds-its-rate-after-a-drain.md)
 - [`import` missed changes made through `numpy.memmap`](bugs/tables/import-misses-mapped-writes.md)
+- [Open: repetitions of imports that are still guessed](bugs/tables/import-repetitions-that-remain.md)
 - [Imports from equal paths on two machines published an incomplete table](bugs/tables/imports-share-a-path.md)
 - [Imports into other tables aborted publications](bugs/tables/imports-starve-the-barrier.md)
 - [One large MSET ended the change streams of its slot](bugs/tables/large-mset-expires-streams.md)

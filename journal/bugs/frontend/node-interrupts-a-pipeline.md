@@ -40,3 +40,14 @@ pipelines.
 `test_stopping_node_answers_the_pipeline_in_progress`, `test_stopping_node_waits_for_a_slow_redis_py_client`,
  `test_answered_part_of_a_slow_pipeline_is_remembered` and
 `test_write_is_remembered_if_the_node_discards_later_commands`.
+
+## Open: two bugs of the graceful stop
+
+An independent model tester of the last fix showed both with default settings and one SIGTERM.
+
+| Trigger | Result | Cause, by reading | Test, expected to fail |
+|---|---|---|---|
+| A redis-py pipeline is still being sent after 3 s. | The node never sends its last refusals, and closes. The resend revived 100 of 100 deleted keys, as in 0.4.0. | Only `Connection::Advance()` writes refusals, and nothing schedules it when `ShedInput()` consumes a whole read. | `bug_stop_withholds_refusals` |
+| The node waits for a pipeline of 1.5 million writes. | Another client's `SET` hangs for 20 s, against 1.1 s in 0.4.0. | Drained connections stay open until the exit. | `bug_stop_blocks_other_clients` |
+
+The second is a regression. The wait stays, because without it deleted keys return, which is worse.

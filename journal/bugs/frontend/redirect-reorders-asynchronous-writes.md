@@ -1,4 +1,4 @@
-# With redirects, a `DEL` overtook the `SET` before it
+# Open: with redirects, a `DEL` overtakes the `SET` before it
 
 **Found by** an independent model tester of the Redis protocol.
 
@@ -8,7 +8,7 @@ keys survived their `DEL`.
 **Cause.** The old leader redirected the `SET`, while the redirect of another key had already made the client send the `DEL` to the new
 leader. No node sees both, so the [fences](commands-overtake-a-refused-command.md) that 0.4.0 deleted could not have closed this.
 
-**Fix.** A connection is forwarded instead of redirected once input has arrived while one of its writes was in flight. Its client then has
+**Fix, since undone.** A connection is forwarded instead of redirected once input has arrived while one of its writes was in flight. Its client then has
 no reason to change its map. No key survived in the tester's script. Clients that await each reply, and those that only read, are redirected
 as before.
 
@@ -19,9 +19,9 @@ get a redirect again, and one timeout took 9 s instead of 3.
 
 **Still open.** A reload of the map between two commands, and a slot that arrives in the middle of a pipeline that was sent at once.
 
-**Test.** `ConnectionThatOverlapsWritesIsForwardedInsteadOfRedirected`.
+**Test.** `bug_redirect_reorders_writes` is expected to fail.
 
-## Open: two regressions of this fix
+## Why the fix was undone
 
 An independent model tester of the fix showed both on the real programs, and 0.4.0 has neither. A long pipeline arrives in several reads, so redis-py's connections are switched too.
 
@@ -30,4 +30,4 @@ An independent model tester of the fix showed both on the real programs, and 0.4
 | A slot has moved. A pipeline has `SET k` of that slot, 30 `SET`s of 512 bytes to another, and `DEL k`. | `k` exists afterwards, in every run. | The connection is switched after the `SET` got `MOVED`. The `DEL` is forwarded, and the client repeats the `SET` later. |
 | One pipeline of 2,000 keys; later a node is added and gets slots. | `scan_iter()` returns 1,759 keys, without an error. | The switch is permanent, so the client never reloads its map, but `SCAN` still covers one node. |
 
-These need no race, so they are worse than the bug that was fixed. They were found after the last full run of the tests had begun, and neither has a test yet. The next change should keep redirecting a slot once the connection has had `MOVED` for it, and never switch redis-py, or else undo this fix.
+These need no race, so they are worse than the bug that was fixed. A next attempt should keep redirecting a slot once the connection has had `MOVED` for it, and never switch redis-py, which does not multiplex.

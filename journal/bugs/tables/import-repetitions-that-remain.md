@@ -1,6 +1,6 @@
 # Open: repetitions of imports that are still guessed
 
-**Found by** an independent model tester of the fixes for imports. Each repeated on the real programs, and passed without its trigger. None has a test yet. All imports below have the same IDs.
+**Found by** an independent model tester of the fixes for imports. Each repeated on the real programs, and passed without its trigger. Each has a script in `tests/reproductions/catalog` that is expected to fail. All imports below have the same IDs.
 
 | Steps | Result | Cause | In 0.4.0 |
 |---|---|---|---|
