@@ -206,6 +206,7 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [Does the rate per node hold on 48 machines?](measurements/cluster/separate-machines-0.4.0.md)
 - [Long simulator runs](measurements/cluster/simulation-runs.md)
 - [The state of the bugs of 0.4.0](measurements/cluster/state-of-the-bugs-of-0.4.0.md)
+- [Where does the main job's time go on 200 machines?](measurements/cluster/where-the-time-goes.md)
 
 ### measurements/storage
 
