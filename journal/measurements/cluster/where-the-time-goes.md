@@ -14,7 +14,7 @@ One machine cannot tell: its nodes share the processors and the disk, and a batc
 - 53 clients of 8 vCPUs ran `slotkv-bench` with 4 threads and 4 million keys each: 212 million rows of 256 to 768 bytes, or 1.85 GB per node. Batches have 100 keys, Zipf 0.99 within a client's keys, and 15 lookups per update. A thread has at most 16 batches of each kind in flight.
 - Every machine sampled `/proc` and `/metrics` each second. Shares are over the time until 90% of the machines had finished.
 - The limit for requests is bare TCP on the same machines: an epoll server that answers 16 bytes per key with 512, to callers with the same fan-out, about 79 machines per batch. It does no updates and reads no disk.
-- **The hosts were shared, and traffic ran through tunnels on the machines' own processors.** The hosts took 9 to 13% of the median server's time in most phases, and 53 to 70% of the worst one's. The least round trip was 3 ms. These figures say nothing about 1 ms on real hardware.
+- **The hosts were shared, and traffic ran through tunnels on the machines' own processors.** The hosts took 7 to 13% of the median server's time in most phases, and 53 to 70% of the worst one's. The least round trip was 3 ms. These figures say nothing about 1 ms on real hardware.
 
 ## The table
 
