@@ -78,6 +78,21 @@ def test_reads_more_changes_than_a_node_retains_with_the_read_only_password(clus
             assert numpy.array_equal(rows, ids[:, None] + step)
 
 
+def test_reads_changes_that_precede_the_copy_of_the_new_leader(cluster):
+    cluster.create(cores=1)
+    ids = numpy.arange(2000)
+    with connect_native_client(cluster) as client:
+        table = client.create_table("items", "int64", 1)
+        cursor = client.take_cut()
+        for step in range(3):
+            table.put_rows(ids, ids[:, None] + step)
+        cluster.run_local("add-node")
+        cluster.run_cli("cluster", "move-slots", "--slots=0-999", "--to=3")
+        rows = numpy.zeros((len(ids), 1), "int64")
+        apply_changes(table, rows, cursor, client.take_cut())
+        assert numpy.array_equal(rows, ids[:, None] + 2)
+
+
 def test_a_cursor_expires_once_the_log_is_cleaned(cluster):
     cluster.create(disk="64MiB", cores=1)
     with connect_native_client(cluster) as client:

@@ -11,6 +11,7 @@ import threading
 import numpy as np
 import pytest
 import slotkv
+from harness.prerequisites import report_missing_prerequisite
 from harness.programs import finish_process, wait_until
 
 
@@ -52,8 +53,9 @@ def test_client_and_its_pickle_do_not_follow_a_replaced_cluster(cluster):
     assert list(slotkv.Client(cluster.seed, password="", timeout=120).scan()) == []
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="a mount namespace requires root")
 def test_seed_name_is_tried_at_its_other_addresses(shared_cluster, tmp_path):
+    if os.geteuid() != 0:
+        report_missing_prerequisite("a mount namespace requires root")
     hosts_path = tmp_path / "hosts"
     hosts_path.write_text("::1 nodes.test\n127.0.0.1 nodes.test\n")
     port = shared_cluster.base_port

@@ -15,3 +15,15 @@ In one full run, five other searches had their first hit after over 5% of their 
 | `condition_keeps_expired_key` | 10,000 | 6 | 2,410 | None |
 
 The first three are still marginal.
+
+## Directed tests
+
+The three rules without one now have a test that needs no seed:
+
+| Planted bug | Test |
+|---|---|
+| `stream_asks_only_leader` | `test_reads_changes_that_precede_the_copy_of_the_new_leader`, on real nodes. I saw it fail with the call removed. |
+| `short_support_counts_as_long` | `FastFailoverTest.ShortSupportDoesNotRenewLongSupport`, which plants the bug itself |
+| `condition_keeps_expired_key` | `ReplicationScenariosCatch`. An existing scenario already caught it, which nobody had tried. |
+
+The searches stay, since they test the simulator's checkers. A change can therefore still leave one without a hit; the same commit then fails in every run.

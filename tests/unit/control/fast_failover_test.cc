@@ -103,5 +103,18 @@ TEST(FastFailoverTest, ShortSupportDoesNotEndEarlierLongSupport) {
   EXPECT_LT(measure_support(), kLeaseDuration);
 }
 
+TEST(FastFailoverTest, ShortSupportDoesNotRenewLongSupport) {
+  static constexpr Instant kLongSupportTime(1h);
+  const auto get_long_support_time = [] {
+    replication::LeaseTable leases(Instant{});
+    leases.RecordSupportReceived(0, kLongSupportTime, replication::LeaseLength::kLong);
+    leases.RecordSupportReceived(0, kLongSupportTime + 100ms, replication::LeaseLength::kShort);
+    return leases.GetLongSupportTime(0);
+  };
+  EXPECT_EQ(get_long_support_time(), kLongSupportTime);
+  const instrumentation::ScopedPlantedBug bug("short_support_counts_as_long");
+  EXPECT_GT(get_long_support_time(), kLongSupportTime);
+}
+
 }  // namespace
 }  // namespace slotkv::control

@@ -16,6 +16,7 @@ foreach(bug acknowledge_at_one_replica acknowledge_before_sync commit_in_pending
             renew_expired_read_lease renew_read_lease_by_any_process skip_read_lease_check
             skip_read_lease_wait answer_for_earlier_process
             condition_fails_early condition_skips_lease_check failed_retry_not_logged
+            condition_keeps_expired_key
             redirect_adopted_write refused_retry_not_logged repair_from_lagging_voter
             repair_ignores_uncommitted refuse_by_stale_catalog
             absorb_conditional_put absorb_duplicate acknowledge_absorbed_put copy_omits_entry_types
