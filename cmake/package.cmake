@@ -1,7 +1,7 @@
 # The Debian package: the programs, the service, the documentation, and cmake/client_library.cmake.
 install(TARGETS slotkv slotkv-server slotkv-bench slotkv-check)
-install(DIRECTORY docs/ DESTINATION share/doc/slotkv)
-install(FILES CHANGELOG.md DESTINATION share/doc/slotkv)
+install(DIRECTORY docs journal DESTINATION share/doc/slotkv)
+install(FILES README.md CHANGELOG.md DESTINATION share/doc/slotkv)
 install(DIRECTORY benchmarks/workloads packaging/container packaging/monitoring
         DESTINATION share/slotkv)
 install(DIRECTORY examples DESTINATION share/slotkv PATTERN __pycache__ EXCLUDE PATTERN build EXCLUDE)

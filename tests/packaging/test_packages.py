@@ -63,6 +63,14 @@ def test_monitoring_files_are_installed(programs, prefix):
     assert json.loads((directory / "dashboard.json").read_text())["panels"]
 
 
+def test_links_of_the_manual_have_targets(prefix):
+    directory = prefix / "share/doc/slotkv"
+    targets = [path.parent / link for path in directory.glob("docs/**/*.md")
+               for link in re.findall(r"\]\(([^):#\s]+\.md)", path.read_text())]
+    assert directory / "docs/../CHANGELOG.md" in targets
+    assert [target for target in targets if not target.exists()] == []
+
+
 def test_cmake_project_needs_no_other_package(shared_cluster, prefix, output_directory):
     for path in (prefix / "lib/cmake/slotkv").iterdir():
         code = re.sub("#.*", "", path.read_text())
