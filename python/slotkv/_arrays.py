@@ -18,10 +18,10 @@ Ids = ArrayLike | uuid.UUID | Sequence[uuid.UUID]
 # Unlike S16, it keeps the trailing zero bytes of an element.
 WIDE_ID_DTYPE: np.dtype[Any] = np.dtype("V16")
 _ID_DTYPES = (np.dtype(np.int64), np.dtype(np.uint64))
-_BUFFER_TYPES = (memoryview, bytearray, array.array, ctypes.Array)
+BUFFER_TYPES = (memoryview, bytearray, array.array, ctypes.Array)
 
 
-def _check_unmasked(value: Any, parameter: str) -> None:
+def check_unmasked(value: Any, parameter: str) -> None:
     if isinstance(value, np.ndarray):
         is_masked = isinstance(value, np.ma.MaskedArray) and bool(np.any(value.mask))
     else:
@@ -33,7 +33,7 @@ def _check_unmasked(value: Any, parameter: str) -> None:
 
 
 def _convert_id(value: Any) -> int:
-    _check_unmasked(value, "ids")
+    check_unmasked(value, "ids")
     if isinstance(value, (bool, np.bool_)) or not hasattr(value, "__index__"):
         raise TypeError(f"ids must be integers in an array or list, not {type(value).__name__}")
     row_id = operator.index(value)
@@ -45,7 +45,7 @@ def _convert_id(value: Any) -> int:
 def _is_typed(value: object) -> bool:
     """Returns whether `value` has a dtype of its own, unlike Python's numbers and their lists."""
     attributes = ("dtype", "__array__", "__array_interface__", "__array_struct__")
-    return isinstance(value, _BUFFER_TYPES) or any(hasattr(value, name) for name in attributes)
+    return isinstance(value, BUFFER_TYPES) or any(hasattr(value, name) for name in attributes)
 
 
 def _read_array(value: Any, parameter: str, should_copy: bool) -> NDArray[Any]:
@@ -53,9 +53,9 @@ def _read_array(value: Any, parameter: str, should_copy: bool) -> NDArray[Any]:
     if is_tensor(value):
         value = view_tensor(value.detach().cpu())
     elif not isinstance(value, np.ndarray):
-        _check_unmasked(value, parameter)
+        check_unmasked(value, parameter)
         value = np.asanyarray(value)  # Unlike asarray(), it keeps a mask from __array__().
-    _check_unmasked(value, parameter)
+    check_unmasked(value, parameter)
     return np.array(value, order="C") if should_copy else np.asarray(value)
 
 
@@ -270,5 +270,5 @@ def convert_output(out: Any, dtype: np.dtype[Any], shape: tuple[int, ...]) -> ND
     if not out.flags.writeable:
         raise ValueError("out is read-only")
     if type(out) is not np.ndarray:
-        _check_unmasked(out, "out")
+        check_unmasked(out, "out")
     return out

@@ -6,9 +6,8 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from slotkv._requests import Bytes
 from slotkv.training import NativeOptions
-
-_Bytes = bytes | str | bytearray | memoryview
 
 VERSION: str
 
@@ -56,7 +55,7 @@ class Connection:
     def get_cluster_id(self) -> bytes: ...
     def get_fallback_seeds(self) -> list[str]: ...
     def close(self) -> None: ...
-    def get_with_expiry(self, __key: _Bytes, __timeout: float | None) -> tuple[int, bytes, int]: ...
+    def get_with_expiry(self, __key: Bytes, __timeout: float | None) -> tuple[int, bytes, int]: ...
     def open_table(self, __name: str) -> TableInfo: ...
     def create_table(
         self, __name: str, __dtype: str, __dimension: int, __options: NativeOptions
@@ -89,18 +88,18 @@ class Call:
     def get_failure(self) -> int: ...
 
 class GetCall(Call):
-    def __init__(self, __keys: Iterable[_Bytes]) -> None: ...
+    def __init__(self, __keys: Iterable[Bytes]) -> None: ...
     def get_values(self) -> list[bytes | None]: ...
 
 class WriteCall(Call):
     def __init__(
         self,
-        __keys: Iterable[_Bytes],
-        __values: list[_Bytes] | None,
+        __keys: Iterable[Bytes],
+        __values: list[Bytes] | None,
         __time_to_live_ms: int,
         __should_keep_expiry: bool,
         __condition: int,
-        __if_equal: list[_Bytes] | None,
+        __if_equal: list[Bytes] | None,
     ) -> None: ...
 
 class RowCall(Call):
@@ -121,7 +120,7 @@ class RowCall(Call):
     ) -> list[tuple[NDArray[Any], NDArray[np.bool_]]]: ...
 
 class Scan:
-    def __init__(self, __prefix: _Bytes | TableInfo, __includes_values: bool) -> None: ...
+    def __init__(self, __prefix: Bytes | TableInfo, __includes_values: bool) -> None: ...
     def is_done(self) -> bool: ...
     def read_entries(
         self, __connection: Connection, __timeout: float | None

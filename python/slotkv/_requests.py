@@ -1,17 +1,24 @@
 """Checks the arguments of calls and interprets their results, for both kinds of client."""
 
+import array
+import ctypes
 import datetime
 import enum
 import math
 from collections.abc import Callable, Iterable, Mapping, Set
-from typing import Any, Generic, TypeVar
+from typing import Any, Generic, TypeVar, Union
 
 import numpy as np
+from numpy.typing import NDArray
 
 from slotkv import _native
+from slotkv._arrays import BUFFER_TYPES, check_unmasked
 from slotkv.errors import Status, create_request_error
 
-Bytes = bytes | str | bytearray | memoryview
+Bytes = Union[
+    bytes, str, bytearray, memoryview, NDArray[Any], np.void, "array.array[Any]",
+    "ctypes.Array[Any]",
+]
 Pairs = Mapping[bytes, Bytes] | Mapping[str, Bytes] | Iterable[tuple[Bytes, Bytes]]
 TimeToLive = float | datetime.timedelta | None
 Result = TypeVar("Result")
@@ -80,13 +87,38 @@ def convert_time_to_live(ttl: TimeToLive) -> int:
 
 
 def copy_bytes(value: Bytes) -> Bytes:
-    """Returns `value`, or an immutable copy if the caller could change it."""
-    return bytes(value) if isinstance(value, (bytearray, memoryview)) else value
+    """Returns the bytes of a buffer, in C order, and any other `value` unchanged.
+
+    The native module calls it too, and refuses a result that is neither bytes nor str. So a NumPy
+    number or an array of strings or objects is no buffer here: its bytes are not what it denotes.
+    """
+    if isinstance(value, (np.ndarray, np.void)):
+        dtype = value.dtype
+        if dtype.hasobject or dtype.kind in "SU" or (value.ndim == 0 and dtype.kind != "V"):
+            return value
+        check_unmasked(value, "the array")
+        return value.tobytes()
+    return bytes(value) if isinstance(value, BUFFER_TYPES) else value
+
+
+def _check_unpadded(values: object, parameter: str) -> None:
+    """NumPy drops the trailing zero bytes of a byte string, which may or may not be padding."""
+    if not isinstance(values, np.ndarray):
+        return
+    dtype = values.dtype
+    for name in dtype.names or ():
+        _check_unpadded(values[name], parameter)
+    if dtype.kind == "S" and np.any(np.char.str_len(values) < dtype.itemsize):
+        raise ValueError(
+            f"{parameter} has dtype S{dtype.itemsize} and elements that end in zero bytes; call "
+            f".view('V{dtype.itemsize}') to keep those bytes, or .tolist() to drop them as padding"
+        )
 
 
 def _check_key_collection(keys: Iterable[Any]) -> None:
     if isinstance(keys, (str, bytes, bytearray, memoryview)):
         raise TypeError(f"keys must be an iterable of keys, not one {type(keys).__name__}")
+    _check_unpadded(keys, "keys")
 
 
 def prepare_get(key: Bytes) -> Request[bytes | None]:
@@ -128,6 +160,7 @@ def _create_write_call(
         if if_equal is not None:
             if isinstance(if_equal, (str, bytes, bytearray, memoryview, Mapping, Set)):
                 raise TypeError("if_equal must be a sequence with one value for each key, in order")
+            _check_unpadded(if_equal, "if_equal")
             expected_values = [copy_bytes(value) for value in if_equal]
             if len(expected_values) != len(keys):
                 raise ValueError(f"if_equal has {len(expected_values)} values for {len(keys)} keys")
@@ -176,6 +209,7 @@ def prepare_put_many(
         keys += items.keys()
         values += items.values()
     else:
+        _check_unpadded(items, "items")
         # An iterator may refill one buffer, so each buffer is copied before the iterator advances.
         for pair in items.items() if isinstance(items, Mapping) else items:
             if type(pair) is tuple:

@@ -10,7 +10,7 @@ import os
 import sys
 import threading
 import time
-from collections.abc import AsyncIterator, Callable, Coroutine, Iterator
+from collections.abc import AsyncGenerator, Callable, Coroutine, Iterator
 from typing import Any, NoReturn, ParamSpec
 
 from slotkv import _native
@@ -280,7 +280,7 @@ async def read_in_thread(read: Callable[[float | None], Result], timeout: float)
 
 async def iterate_in_thread(
     iterator: Iterator[Result], session: Session, timeout: float | None
-) -> AsyncIterator[Result]:
+) -> AsyncGenerator[Result, None]:
     """Advances a blocking iterator, which never yields None, outside the event loop."""
     max_wait = session.resolve_timeout(timeout)
     while (element := await run_in_thread(lambda: next(iterator, None), max_wait)) is not None:

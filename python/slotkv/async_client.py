@@ -10,6 +10,7 @@ from slotkv import _requests, changes
 from slotkv._arrays import Ids
 from slotkv._client_base import ClientBase, ValueAndExpiry, VersionState, copy_names
 from slotkv._import import Import
+from slotkv._iterators import CheckedAsyncIterator
 from slotkv._requests import Bytes, Omitted, Pairs, Result, TimeToLive
 from slotkv._session import (
     AsyncResult, defer_errors, iterate_in_thread, read_in_thread, run_in_thread
@@ -116,14 +117,14 @@ class AsyncClient(ClientBase):
     ) -> AsyncIterator[tuple[bytes, bytes]]:
         pages = self._scan_pages(_requests.copy_bytes(prefix), True, timeout)
         async_pages = iterate_in_thread(pages, self._session, timeout)
-        return (entry async for entries in async_pages for entry in entries)
+        return CheckedAsyncIterator(entry async for entries in async_pages for entry in entries)
 
     def scan_keys(
         self, prefix: Bytes = b"", *, timeout: float | None = None
     ) -> AsyncIterator[bytes]:
         pages = self._scan_pages(_requests.copy_bytes(prefix), False, timeout)
         async_pages = iterate_in_thread(pages, self._session, timeout)
-        return (key async for entries in async_pages for key, _ in entries)
+        return CheckedAsyncIterator(key async for entries in async_pages for key, _ in entries)
 
     async def take_cut(self, *, timeout: float | None = None) -> bytes:
         take_cut = partial(changes.take_cut, self._session)

@@ -1,7 +1,7 @@
 """Cuts, and the changes of a table."""
 
 import dataclasses
-from collections.abc import Iterator
+from collections.abc import Generator
 from typing import Any
 
 import numpy as np
@@ -46,7 +46,7 @@ def read_changes(
     since: bytes,
     until: bytes | None,
     timeout: float | None,
-) -> Iterator[Changes]:
+) -> Generator[Changes, None, None]:
     for parameter, cursor in ("since", since), ("until", b"" if until is None else until):
         if not isinstance(cursor, bytes):
             raise TypeError(f"{parameter} must be bytes, not {type(cursor).__name__}")

@@ -9,6 +9,7 @@ from slotkv import _requests, changes
 from slotkv._arrays import Ids
 from slotkv._client_base import ClientBase, ValueAndExpiry, VersionState
 from slotkv._import import Import
+from slotkv._iterators import CheckedIterator
 from slotkv._requests import Bytes, Omitted, Pairs, TimeToLive
 from slotkv.table import RowsAndMask, Table, prepare_get_rows, prepare_put_rows, prepare_update
 from slotkv.training import Initializer, Optimizer, encode_options
@@ -113,12 +114,12 @@ class Client(ClientBase):
         A key that exists throughout is yielded once; after a failover or migration, maybe again.
         """
         pages = self._scan_pages(_requests.copy_bytes(prefix), True, timeout)
-        return (entry for entries in pages for entry in entries)
+        return CheckedIterator(entry for entries in pages for entry in entries)
 
     def scan_keys(self, prefix: Bytes = b"", *, timeout: float | None = None) -> Iterator[bytes]:
         """Like scan(), without the values."""
         pages = self._scan_pages(_requests.copy_bytes(prefix), False, timeout)
-        return (key for entries in pages for key, _ in entries)
+        return CheckedIterator(key for entries in pages for key, _ in entries)
 
     def take_cut(self, *, timeout: float | None = None) -> bytes:
         """Returns a cursor for Table.read_changes() that is one point in time of all tables.

@@ -1,7 +1,7 @@
 """Tables: NumPy rows that are addressed by IDs."""
 
 import datetime
-from collections.abc import AsyncIterator, Iterable, Iterator
+from collections.abc import AsyncIterator, Generator, Iterable, Iterator
 from functools import partial
 from typing import Any
 
@@ -11,6 +11,7 @@ from numpy.typing import ArrayLike, NDArray
 from slotkv import _arrays, _native, changes, training
 from slotkv._arrays import Ids
 from slotkv._dtypes import get_dtype
+from slotkv._iterators import CheckedAsyncIterator, CheckedIterator
 from slotkv._requests import (
     Request,
     TimeToLive,
@@ -183,7 +184,7 @@ class _TableBase:
         request = self._convert_write(ids, operands, False, _get_operand_name(learning_rate))
         return Request(_create_update_call([request], False, learning_rate), lambda: None)
 
-    def _scan_rows(self, timeout: float | None) -> Iterator[IdsAndRows]:
+    def _scan_rows(self, timeout: float | None) -> Generator[IdsAndRows, None, None]:
         scan = _native.Scan(self._info, True)
         while not scan.is_done():
             connection, remaining = self._session.wait_for_connection(timeout)
@@ -195,7 +196,7 @@ class _TableBase:
 
     def _read_changes(
         self, since: bytes, until: bytes | None, timeout: float | None
-    ) -> Iterator[changes.Changes]:
+    ) -> Generator[changes.Changes, None, None]:
         return changes.read_changes(
             self._session, self._info, self._id_dtype, self._cluster_id, since, until, timeout
         )
@@ -267,7 +268,7 @@ class Table(_TableBase):
 
     def scan_rows(self, *, timeout: float | None = None) -> Iterator[IdsAndRows]:
         """Yields all rows as batches of (ids, rows), with the guarantees of Client.scan()."""
-        return self._scan_rows(timeout)
+        return CheckedIterator(self._scan_rows(timeout))
 
     def read_changes(
         self, since: bytes, until: bytes | None = None, *, timeout: float | None = None
@@ -278,7 +279,7 @@ class Table(_TableBase):
         CursorExpiredError if the nodes no longer have some of the changes, or if `since` is the
         Changes.cursor of another version or table.
         """
-        return self._read_changes(since, until, timeout)
+        return CheckedIterator(self._read_changes(since, until, timeout))
 
 
 class AsyncTable(_TableBase):
@@ -334,12 +335,14 @@ class AsyncTable(_TableBase):
         return self._session.execute_async(request, timeout)
 
     def scan_rows(self, *, timeout: float | None = None) -> AsyncIterator[IdsAndRows]:
-        return iterate_in_thread(self._scan_rows(timeout), self._session, timeout)
+        batches = self._scan_rows(timeout)
+        return CheckedAsyncIterator(iterate_in_thread(batches, self._session, timeout))
 
     def read_changes(
         self, since: bytes, until: bytes | None = None, *, timeout: float | None = None
     ) -> AsyncIterator[changes.Changes]:
-        return iterate_in_thread(self._read_changes(since, until, timeout), self._session, timeout)
+        batches = self._read_changes(since, until, timeout)
+        return CheckedAsyncIterator(iterate_in_thread(batches, self._session, timeout))
 
 
 def _locate_error(

@@ -14,6 +14,7 @@ from typing import Any, Literal
 import numpy as np
 import torch
 from numpy.typing import NDArray
+from torch.fx.experimental.proxy_tensor import get_proxy_mode
 
 from slotkv import _native
 from slotkv._arrays import convert_ids
@@ -171,11 +172,7 @@ class EmbeddingBag(torch.nn.Module):
     def extra_repr(self) -> str:
         return f"{self.table!r}, mode={self.mode!r}, learning_rate={self.learning_rate}"
 
-    def requires_grad_(self, requires_grad: bool = True) -> "EmbeddingBag":
-        """False freezes the rows. A parent's method changes only parameters, so it misses them."""
-        self._requires_grad = requires_grad
-        return self
-
+    @torch.compiler.disable
     def prefetch(self, input: torch.Tensor) -> None:
         """Starts to read the rows for a later call with an equal `input`. Any thread may call it.
 
@@ -193,13 +190,14 @@ class EmbeddingBag(torch.nn.Module):
             if len(self._prefetches) > _MAX_PREFETCH_COUNT:
                 self._prefetches.popleft().lookup.cancel()
 
+    @torch.compiler.disable  # TorchDynamo would trace the client's NumPy code, and fails in it.
     def forward(
         self,
         input: torch.Tensor,
         offsets: "torch.Tensor | None" = None,
         per_sample_weights: "torch.Tensor | None" = None,
     ) -> torch.Tensor:
-        if torch.jit.is_tracing():
+        if torch.jit.is_tracing() or get_proxy_mode() is not None:
             raise RuntimeError("EmbeddingBag cannot be traced: the trace would return the rows of "
                                "the example for every input")
         if torch._C._current_graph_task_id() != -1:
@@ -259,3 +257,20 @@ class EmbeddingBag(torch.nn.Module):
         if padding_index is not None:
             ids, gradients = np.delete(ids, padding_index), np.delete(gradients, padding_index, 0)
         _queue_step(functools.partial(_apply_step, table, ids, gradients, self.learning_rate))
+
+
+_set_requires_grad_of_parameters = torch.nn.Module.requires_grad_
+
+
+@functools.wraps(_set_requires_grad_of_parameters)
+def _set_requires_grad(self: torch.nn.Module, requires_grad: bool = True) -> torch.nn.Module:
+    _set_requires_grad_of_parameters(self, requires_grad)
+    for module in self.modules():
+        if isinstance(module, EmbeddingBag):
+            module._requires_grad = requires_grad
+    return self
+
+
+# PyTorch's method visits only parameters, and calls no method or hook of a submodule. A dummy
+# parameter would invalidate saved optimizer states, and DistributedDataParallel would await it.
+setattr(torch.nn.Module, "requires_grad_", _set_requires_grad)

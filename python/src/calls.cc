@@ -62,6 +62,20 @@ py::object AllocateRows(std::span<const Py_ssize_t> id_shape, size_t dimension, 
   return TakeResult(rows);
 }
 
+py::object CopyBuffer(py::handle object, std::string_view parameter) {
+  static py::handle copy_bytes;  // As in AllocateRows().
+  if (!copy_bytes)
+    copy_bytes = py::object(py::module_::import("slotkv._requests").attr("copy_bytes")).release();
+  PyObject* result = nullptr;
+  CallInterpreter([&] { result = PyObject_CallOneArg(copy_bytes.ptr(), object.ptr()); });
+  py::object bytes = TakeResult(result);
+  if (PyBytes_Check(result)) return bytes;
+  throw py::type_error(
+      fmt::format("{} must be bytes, str, bytearray, memoryview or an array of numbers with a "
+                  "dimension, not {}",
+                  parameter, Py_TYPE(object.ptr())->tp_name));
+}
+
 void VisitItems(const py::iterable& iterable, absl::FunctionRef<void(py::handle)> visit) {
   PyObject* result = nullptr;
   CallInterpreter([&] { result = PyObject_GetIter(iterable.ptr()); });
@@ -81,11 +95,8 @@ std::string_view BytesPins::Pin(py::handle object, std::string_view parameter) {
     objects_.push_back(py::reinterpret_borrow<py::object>(object));
   } else if (PyUnicode_Check(pointer)) {
     objects_.push_back(py::reinterpret_steal<py::object>(PyUnicode_AsUTF8String(pointer)));
-  } else if (PyByteArray_Check(pointer) || PyMemoryView_Check(pointer)) {
-    objects_.push_back(py::reinterpret_steal<py::object>(PyBytes_FromObject(pointer)));
   } else {
-    throw py::type_error(fmt::format("{} must be bytes, str, bytearray or memoryview, not {}",
-                                     parameter, Py_TYPE(pointer)->tp_name));
+    objects_.push_back(CopyBuffer(object, parameter));
   }
   PyObject* const bytes = objects_.back().ptr();
   if (bytes == nullptr) throw py::error_already_set();

@@ -33,7 +33,7 @@ class Call {
 // Provides views of keys and values that stay valid and unchanged for its lifetime.
 class BytesPins {
  public:
-  // Throws TypeError, naming `parameter`, unless `object` is str, bytes, bytearray or memoryview.
+  // Throws TypeError, naming `parameter`, unless `object` is str, bytes or a buffer.
   std::string_view Pin(pybind11::handle object, std::string_view parameter);
 
  private:

@@ -7,11 +7,11 @@ import tracemalloc
 import numpy as np
 import pytest
 import torch
+from torch.fx.experimental.proxy_tensor import make_fx
 from torch.utils.checkpoint import checkpoint
 
 import slotkv
 import slotkv.torch
-from harness.known_bugs import expect_known_bug, mark_known_bug
 
 INPUT = torch.tensor([[1]])
 
@@ -137,6 +137,29 @@ def test_tracing_is_refused(client):
         torch.jit.trace(create_module(client), INPUT)
 
 
+@pytest.mark.parametrize("pre_dispatch", [False, True])
+def test_make_fx_is_refused(client, pre_dispatch):
+    with pytest.raises(RuntimeError, match="cannot be traced"):
+        make_fx(create_module(client, learning_rate=None), pre_dispatch=pre_dispatch)(INPUT)
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("strict", [False, True])
+def test_export_is_refused(client, strict):
+    with pytest.raises(RuntimeError):
+        torch.export.export(create_module(client, learning_rate=None), (INPUT,), strict=strict)
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_compiled_module_reads_the_present_rows_of_each_input(client):
+    module = create_module(client)
+    compiled_module = torch.compile(module, backend="aot_eager")
+    for row_id, expected_row in [(1, 0), (1, -1), (2, 0), (1, -2)]:
+        output = compiled_module(torch.tensor([[row_id]]))
+        assert output.item() == expected_row
+        output.sum().backward()
+
+
 def test_compiled_autograd_is_refused(client):
     look_up = torch.compiler.disable(create_module(client))
     with torch._dynamo.config.patch(compiled_autograd=True):
@@ -181,8 +204,14 @@ def test_thread_trains_after_the_main_thread_has_returned(
     assert read_row(module) == -1, result.stderr
 
 
-@mark_known_bug("a parent module freezes only parameters")
 def test_requires_grad_of_a_parent_freezes_the_rows(client):
-    output = torch.nn.Sequential(create_module(client)).requires_grad_(False)(INPUT)
-    with expect_known_bug():
-        assert not output.requires_grad
+    module, other_module = create_module(client), create_module(client)
+    model = torch.nn.Sequential(torch.nn.Sequential(module), torch.nn.Linear(1, 1))
+    assert model.requires_grad_(False) is model
+    assert not model(INPUT).requires_grad
+    (model(INPUT) + other_module(INPUT)).sum().backward()
+    assert (read_row(module), read_row(other_module)) == (0, -1)
+    model.requires_grad_()
+    take_step(module)
+    assert read_row(module) == -1
+    assert [parameter.requires_grad for parameter in model.parameters()] == [True, True]

@@ -1,7 +1,12 @@
-# Open: `put` refuses arrays as values
+# `put` refused arrays as values
 
-**Found by** an independent model tester of the clients. The manual said "bytes-like", which Python defines as any contiguous buffer, but a NumPy or `array` array gets a `TypeError` that names the four accepted types.
+**Found by** an independent model tester of the clients. The manual said "bytes-like", which Python defines as any contiguous buffer, but a NumPy or `array` array got a `TypeError`.
 
-**Not fixed yet.** Accepting every buffer would make `numpy.int64(7)` an 8-byte key and an object array a list of pointers, so it needs a rule for both, in the native module and in the code that copies an iterator's buffers. `memoryview(array)` works.
+**Cause.** The native module and the code that copies an iterator's buffers each listed the accepted types.
 
-**Test.** `test_array_is_a_bytes_like_value` is expected to fail.
+**Fix.** Both use `copy_bytes()`, which also takes NumPy, `array` and `ctypes` arrays and `numpy.void`. Accepting every buffer would make `numpy.int64(7)` an 8-byte key and an object array a list of pointers.
+Numbers, arrays without a dimension, arrays of strings or objects, and masked elements are therefore refused.
+
+**Cost.** A `bytearray` or `memoryview` in `get_many` takes one call of a Python function. `bytes` and `str` do not.
+
+**Tests.** `test_array_is_a_bytes_like_value`, `test_array_is_copied_before_an_iterator_refills_it` and `test_array_whose_bytes_are_not_its_contents_is_refused`.
