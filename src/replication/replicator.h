@@ -96,6 +96,7 @@ class Replicator final : public WriteSink,
   void RequestGrant(SlotId slot) override;
   void KeepLeases() override { grants_.KeepLeases(); }
   void SuspectLeader(SlotId slot) override { leases_.leaderless_sessions.SuspectLeader(slot); }
+  void SuspectNode(NodeId node) { leases_.leaderless_sessions.SuspectNode(node); }
 
   void OnDurable(std::span<const SlotId> slots) override;
   void OnWritable() override;

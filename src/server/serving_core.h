@@ -75,6 +75,7 @@ class ServingCore final : private replication::ReplicatorHost, private io::PeerH
     replicator_.OnClockConfirmed();
     return true;
   }
+  void OnPeerRefused(io::PeerEndpoint endpoint) override { replicator_.SuspectNode(endpoint.node); }
   void PreviewPeerMessages(std::span<const std::string_view> messages) override {
     replicator_.PreviewMessages(messages);
   }

@@ -5,6 +5,7 @@ import struct
 import sys
 import time
 
+import psutil
 import pytest
 
 from test_paused_clock import CLOCK_LIBRARY_SOURCE, restart_with_stoppable_clocks
@@ -37,6 +38,8 @@ def test_client_that_pauses_with_the_leader_reads_no_stale_value(
     client = start_client(cluster, pause_path, python_environment, follower_reads, operation, *keys)
     assert client.stdout.readline() == b"idle\n"
 
+    client_process = psutil.Process(client.pid)
+    client_process.suspend()
     leader.suspend()
     pause_start_time = time.monotonic()
     cluster.run_cli("put", keys[0], "new", "--timeout", 30)
@@ -50,6 +53,7 @@ def test_client_that_pauses_with_the_leader_reads_no_stale_value(
     leader.resume()
     client.stdin.write(b"\n")
     client.stdin.flush()
+    client_process.resume()
     assert client.stdout.readline() == b"reading\n"
     time.sleep(0.03)
     for process in other_processes:

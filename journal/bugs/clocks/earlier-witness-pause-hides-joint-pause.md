@@ -23,6 +23,17 @@ A node also kept only two anchors for leaderless reads, 1.8 s apart, and a weak 
 
 **What remains.** Two pauses within 500 ms of the client's clock count as simultaneous, and can hide that much. No smaller limit is free: between two replies, the client cannot tell a witness that stopped earlier from one that stopped with it.
 
-**Cost.** A client that hears from a witness less often than every 500 ms gets confirmations, which take one more round trip, and has no leaderless reads: an independent model tester showed that a client which reads every 0.6 s now waits for a failover. A small batch with such a witness for only some keys repeats those.
+**A second regression.** An independent model tester showed that a client which read every 0.6 s then waited for a failover: it had no witness for an anchor from before the crash.
+For 10 s after a get, which was the former limit of an anchor's age, `IdleProber` now probes each connection that has been silent for 250 ms. The rule above is unchanged.
 
-**Tests.** `NodeClockTest.SilentNodeVouchesForNoEarlierRequest` and `DelayedRepliesAreNoSilence`.
+| Rejected | Why |
+|---|---|
+| Let the other follower check the leaderless window by its own clock, in place of the witness | Pauses up to 1.8 s apart would count as simultaneous. |
+| Probe without awaiting the reply | A reply that is read 100 ms late makes every later claim that much weaker. |
+| Probe also beside frequent large batches | Tried first. On 200 nodes it probed the rarely used ones, which such a batch does not need as witnesses. |
+
+**Cost.** In `client_clock` mode, about three empty requests per second and idle connection, for those 10 s. A client with `io_thread_count` 0 sends them only in `Poll()`.
+A small batch with a silent witness for only some keys repeats those.
+
+**Tests.** `NodeClockTest.SilentNodeVouchesForNoEarlierRequest`, `DelayedRepliesAreNoSilence`, `ClockVerifierTest.ProbesBetweenRareGetsKeepTheAnchorsOfLeaderlessReads` and `test_idle_client_probes_the_clocks_of_its_nodes`.
+The client of `test_joint_pause.py` is now really stopped during its pause, since it is no longer silent by itself.

@@ -40,6 +40,7 @@ bool Core::Submit(const Batch& batch, BatchObserver& observer) {
   if (call.IsGet()) read_router_.RouteGets(call, now);
   RouteItems(call, now);
   if (call.IsGet()) clock_verifier_.BeginCheck(call, now);
+  if (call.IsGet() && context_.may_hedge) idle_prober_.RecordGet(now);
   ScheduleTimer(std::min({call.deadline, GetWithdrawalTime(call), call.hedge.time}));
   if (read_router_.TakeRefreshRequest(now)) RefreshFollowers();
   SendRequests(now);
@@ -79,6 +80,7 @@ void Core::HandleTimers() {
       ScheduleTimer(call.start_time + kStallTime);
     }
   }
+  if (now >= idle_prober_.GetTimerTime()) idle_prober_.QueueProbes(now);
   SendRequests(now);
   if (now >= context_.timer_time) HandleLinkTimers(now);
 
@@ -205,9 +207,8 @@ void Core::OnSlotMoved(Call& call, SlotId slot, const protocol::MovedPayload& pa
 }
 
 void Core::RecordMisrouting(Instant now) {
-  if (std::exchange(last_misrouting_time_, now) < now - kRollbackDelay)
-    first_misrouting_time_ = now;
-  if (now < first_misrouting_time_ + kRollbackDelay) return;
+  rollback_time_ = std::min(rollback_time_, now + kRollbackDelay);
+  if (now < rollback_time_) return;
   accepts_older_table_ = needs_refresh_ = true;
   ScheduleTimer(next_refresh_time_);
 }
@@ -256,7 +257,9 @@ void Core::RouteItems(Call& call, Instant now) {
     if (!call.IsGet() || !link->HoldsItem(call, index)) link->AddItem(call, index);
     return true;
   });
-  if (!call.unrouted_items.empty()) ScheduleRetry(call, now);
+  if (call.unrouted_items.empty()) return;
+  RecordMisrouting(now);
+  ScheduleRetry(call, now);
 }
 
 bool Core::IsLeaderResponsive(SlotId slot, Instant now) const {
@@ -333,9 +336,8 @@ void Core::UpdateClusterView(const protocol::RoutingTable& table) {
 
 void Core::InstallRoutingTable(const protocol::RoutingTable& table, Instant now) {
   version_ = table.version;
-  reload_time_ = Instant::max();
+  reload_time_ = rollback_time_ = Instant::max();
   is_reloading_ = accepts_older_table_ = false;
-  last_misrouting_time_ = Instant::min();
   UpdateClusterView(table);
   // Calls are resent in this order. An old one must not queue again behind newer ones.
   const auto active_calls = std::span(calls_).first(active_call_count_);

@@ -10,6 +10,7 @@
 #include "client/core/call.h"
 #include "client/core/clock_verifier.h"
 #include "client/core/environment.h"
+#include "client/core/idle_prober.h"
 #include "client/core/node_link.h"
 #include "client/core/read_router.h"
 #include "client/core/write_delay_policy.h"
@@ -41,7 +42,7 @@ class Core final : private LinkObserver {
   // the core loads a table of its own version once a leader has been unreachable for this long.
   static constexpr Duration kReloadDelay = std::chrono::milliseconds(1500);
   // After a rollback of the cluster, its map versions can be far below the core's. So the core
-  // loads a table of any version once its own has misrouted items for this long.
+  // loads a table of any version if its own misroutes an item this long after the first.
   static constexpr Duration kRollbackDelay = std::chrono::seconds(4);
   // Several nodes can redirect one call, so for this long it follows redirects without a backoff.
   static constexpr Duration kImmediateRedirectPeriod = std::chrono::milliseconds(2);
@@ -55,7 +56,11 @@ class Core final : private LinkObserver {
 
   WriteId CreateWriteId();
 
-  Instant GetTimerTime() const { return std::min(timer_time_, context_.timer_time); }
+  Instant GetTimerTime() const {
+    return std::min({timer_time_, context_.timer_time, GetIdleTimerTime()});
+  }
+  // The part of GetTimerTime() that matters even if no batch is running.
+  Instant GetIdleTimerTime() const { return idle_prober_.GetTimerTime(); }
   void HandleTimers();
 
   // Finishes all present and future batches with kCancelled or kUnknownOutcome.
@@ -71,8 +76,10 @@ class Core final : private LinkObserver {
   std::string DescribeSeedProblems() const;
   std::vector<std::string> ListNodeAddresses() const;
   const std::string& GetClusterId() const { return context_.cluster_id; }
-  // Returns whether a handshake is in progress. It needs events even if no batch is running.
-  bool IsConnecting() const { return context_.connecting_link_count > 0; }
+  // Returns whether a handshake or a probe needs events even if no batch is running.
+  bool NeedsIdleEvents() {
+    return context_.connecting_link_count > 0 || idle_prober_.IsAwaitingReply();
+  }
 
  private:
   void OnCallFinished(Call& call) override;
@@ -126,7 +133,7 @@ class Core final : private LinkObserver {
     if (accepts_older_table_) return 0;
     return is_reloading_ ? version_ - 1 : version_;
   }
-  // Call it when an item's leader is unreachable, or redirects it by an older map.
+  // Call it when an item's leader is unknown or unreachable, or redirects it by an older map.
   void RecordMisrouting(Instant now);
   // Looks for changes of the followers, and for failed nodes that are back.
   void RefreshFollowers();
@@ -145,8 +152,7 @@ class Core final : private LinkObserver {
   Instant next_refresh_time_ = Instant::min();
   Instant reload_time_ = Instant::max();  // Set when an item first waits for a failed link.
   bool is_reloading_ = false;
-  Instant first_misrouting_time_ = Instant::min();  // Of the current series.
-  Instant last_misrouting_time_ = Instant::min();
+  Instant rollback_time_ = Instant::max();  // Set when the present table first misroutes an item.
   bool accepts_older_table_ = false;
 
   std::vector<std::unique_ptr<Call>> calls_;  // The active ones are first.
@@ -161,6 +167,7 @@ class Core final : private LinkObserver {
   NodeRanking ranking_{cluster_};
   ReadRouter read_router_;
   ClockVerifier clock_verifier_{cluster_, ranking_, context_};
+  IdleProber idle_prober_{cluster_, context_};
 };
 
 }  // namespace slotkv::client

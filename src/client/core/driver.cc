@@ -173,6 +173,9 @@ bool Driver::SubmitLocked(const Batch& batch, BatchObserver& observer) {
     poll_end_ = Instant::min();
     network_.Interrupt();
   }
+  if (background_wait_end_ == Instant::max() && core_.GetIdleTimerTime() != Instant::max()) {
+    background_waiter_.Signal();
+  }
   return is_running;
 }
 
@@ -252,11 +255,16 @@ void Driver::RunCompletions(Lock& lock) {
 void Driver::RunBackgroundThread() {
   Lock lock(mutex_);
   while (!is_stopping_) {
-    if (!has_poller_ && NeedsBackgroundPoller()) {
+    const Instant now = network_.GetTime();
+    const Instant timer_time = core_.GetIdleTimerTime();
+    if (!has_poller_ && (NeedsBackgroundPoller() || now >= timer_time)) {
       PollOnce(lock, Instant::max());
     } else {
       HandOverPolling();
-      WaitForSignal(lock, background_waiter_, Instant::max());
+      // If the timer is due, the present poller is about to run it.
+      background_wait_end_ = now < timer_time ? timer_time : now + IdleProber::kInterval;
+      WaitForSignal(lock, background_waiter_, background_wait_end_);
+      background_wait_end_ = Instant::min();
     }
   }
 }

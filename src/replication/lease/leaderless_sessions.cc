@@ -51,6 +51,16 @@ void LeaderlessSessions::SuspectLeader(SlotId slot) {
   core_.poll_timer.RequestPoll(suspicion.start_time);
 }
 
+void LeaderlessSessions::SuspectNode(NodeId node) {
+  if (!core_.cluster.HasMap() || !IsInWindow(node, core_.host.GetTime())) return;
+  const auto& ranges = core_.cluster.GetMap().ranges;
+  const auto range = std::ranges::find_if(ranges, [&](const protocol::SlotRange& candidate) {
+    const std::optional<Group> group = committer_.FindGroup(candidate.assignment);
+    return group && group->leader.node == node;
+  });
+  if (range != ranges.end()) SuspectLeader(range->first);
+}
+
 void LeaderlessSessions::SendClaimedRequests() {
   if (is_idle_) return;
   const Instant now = core_.host.GetTime();
@@ -101,6 +111,12 @@ void LeaderlessSessions::HandleMessage(const io::PeerSender& sender, const Messa
 }
 
 void LeaderlessSessions::ApplyAssignment(SlotId slot, const protocol::SlotAssignment& assignment) {
+  // No read reports a leader that clients have already left.
+  if (assignment.pending && !assignment.active.voters.empty() &&
+      core_.cluster.GetMap().HasState(assignment.active.GetLeader().node,
+                                      protocol::NodeState::kDown)) {
+    SuspectLeader(slot);
+  }
   if (is_idle_) return;
   const Replica* const replica = core_.replicas.FindReplica(slot);
   std::optional<Group> group;
@@ -149,11 +165,13 @@ void LeaderlessSessions::Poll(Instant now) {
   }
 }
 
+bool LeaderlessSessions::IsInWindow(NodeId leader, Instant now) const {
+  return now < leases_.GetReceivedSupportTime(leader) + kUsableLeaderlessWindow ||
+         SLOTKV_PLANTED_BUG("read_after_leaderless_window");
+}
+
 void LeaderlessSessions::StartSessions(Member leader, Instant now) {
-  if (now >= leases_.GetReceivedSupportTime(leader.node) + kUsableLeaderlessWindow &&
-      !SLOTKV_PLANTED_BUG("read_after_leaderless_window")) {
-    return;
-  }
+  if (!IsInWindow(leader.node, now)) return;
   for (const protocol::SlotRange& range : core_.cluster.GetMap().ranges) {
     if (range.assignment.active.GetLeader() != leader) continue;
     const std::optional<Group> group = committer_.FindGroup(range.assignment);

@@ -30,6 +30,9 @@ class LeaderlessSessions {
 
   // Probes the leader of `slot`. If it stays silent, starts sessions for all of its slots.
   void SuspectLeader(SlotId slot);
+  // The same for any slot that `node` leads. Followers commit nothing once the failover has begun,
+  // so the sessions of a crashed leader must not wait for the first read.
+  void SuspectNode(NodeId node);
   // Sends the requests that reads have claimed with FollowerGate::ClaimRenewal().
   void SendClaimedRequests();
   bool HasGrant(SlotId slot) const { return gate_.IsLeaderless(slot, gate_.GetVersion(slot)); }
@@ -86,6 +89,7 @@ class LeaderlessSessions {
     bool has_suspected_leader = false;
   };
 
+  bool IsInWindow(NodeId leader, Instant now) const;
   void StartSessions(Member leader, Instant now);
   // Returns null while a session with other processes of these nodes is active.
   RequesterSession* GetOrStartSession(const Group& group, SlotId slot);

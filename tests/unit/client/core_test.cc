@@ -623,6 +623,33 @@ TEST_F(CoreTest, SilencesOfAFastLinkDoNotLengthenItsTimeout) {
   }
 }
 
+TEST_F(CoreTest, RareShortCallsLoadAnOlderRoutingTableAfterARollback) {
+  const std::string older_routes = EncodeRoutes(2, addresses_, {2, 2});
+  WriteItem item{.key = "b", .value = "value"};
+  for (const Status expected_status : {Status::kTimeout, Status::kOk}) {
+    SubmitWrites({&item, 1}, seconds(1));
+    for (int step = 0; step < 10'000; ++step, AdvanceTime(milliseconds(1))) {
+      for (const std::string& address : addresses_) {
+        while (const std::optional<RequestFrame> frame = environment_.TakeFrame(address)) {
+          const uint32_t tag = frame->header.tag;
+          if (frame->header.type == FrameType::kHello) {
+            Deliver(address, EncodeHelloReply(kServerTimeMs));
+          } else if (frame->header.type == FrameType::kGetRoutes) {
+            Deliver(address,
+                    LoadFixed<MapVersion>(frame->body.data()) < 2 ? older_routes : routes_);
+          } else if (address == "n2") {
+            Deliver(address, EncodeResult(tag, 0, KeyStatus::kOk));
+          } else {
+            Deliver(address,
+                    EncodeResult(tag, 0, KeyStatus::kMoved, AsBytes(protocol::MovedPayload{2, 2})));
+          }
+        }
+      }
+    }
+    EXPECT_EQ(item.status, expected_status);
+  }
+}
+
 // During an outage of etcd, the nodes name a provisional leader without a new map version.
 TEST_F(CoreTest, ReloadsItsRoutingTableWhileALeaderIsUnreachable) {
   for (const auto& [old_node, new_node, timeout] :

@@ -209,6 +209,25 @@ TEST_F(LeaderlessReadTest, SuccessorReadsUntilItLearnsOfItsActivationOrIsReplace
   EXPECT_EQ(ReadWithoutLeader(1, "k"), "unavailable");
 }
 
+TEST_F(LeaderlessReadTest, FirstReadInThePendingEpochIsServed) {
+  RunFor(milliseconds(200));
+  Isolate(0);
+  SetNodeState(0, protocol::NodeState::kDown);
+  Propose({1, 2});
+  RunFor(kFollowerCommitDelay + milliseconds(10));
+  for (const NodeId node : {1, 2}) EXPECT_EQ(ReadWithoutLeader(node, "k"), "v1");
+}
+
+TEST_F(LeaderlessReadTest, RefusedConnectionCommitsTheLastEntriesBeforeThePendingEpoch) {
+  SendWriteTo({1, 2});
+  Isolate(0);
+  GetReplicator(1).SuspectNode(0);
+  RunFor(kFollowerCommitDelay + milliseconds(10));
+  Propose({1, 2});
+  RunFor(milliseconds(5));
+  for (const NodeId node : {1, 2}) EXPECT_EQ(ReadWithoutLeader(node, "k"), "v2");
+}
+
 TEST_F(LeaderlessReadTest, PendingEpochOfAnotherLeaderEndsTheGrant) {
   CommitWithoutLeader();
   Propose({3, 1, 2});
