@@ -93,12 +93,14 @@ void LogLoopStatistics(io::Runtime& runtime) {
 }
 
 // Reads the configuration again, and applies its secrets, certificates and TLS modes.
-void ReloadSecurity(const ServerConfigLoader& loader, const server::NodeOptions& running_options,
+void ReloadSecurity(const ServerConfigLoader& loader, ServerConfig& running_config,
                     HandshakePools& pools, io::Runtime& runtime, server::Node& node) try {
+  const SecurityConfig config = loader.LoadSecurityConfig();
+  CheckRestrictionsRemain(running_config.security, config);
   // They are checked against the addresses in use, which the file may no longer name.
-  server::SecurityOptions security =
-      LoadSecurityOptions(loader.LoadSecurityConfig(), running_options);
+  server::SecurityOptions security = LoadSecurityOptions(config, running_config.node);
   pools.AssignPools(security);
+  running_config.security = config;
   runtime.PostFromAnyThread(kControlLoop, [&node, security] {
     node.SetSecurity(security);
     spdlog::info("Reloaded the secrets and certificates");
@@ -145,7 +147,7 @@ std::optional<int> RunNode(ServerConfig config, const ServerConfigLoader& loader
     int signal_number = 0;
     sigwait(&signals, &signal_number);
     if (signal_number == SIGHUP) {
-      ReloadSecurity(loader, config.node, pools, *runtime, *node);
+      ReloadSecurity(loader, config, pools, *runtime, *node);
       continue;
     }
     if (signal_number == kExitSignal || std::exchange(is_shutting_down, true)) continue;

@@ -143,6 +143,17 @@ server::SecurityOptions LoadSecurityOptions(const SecurityConfig& config,
   return security;
 }
 
+void CheckRestrictionsRemain(const SecurityConfig& running, const SecurityConfig& next) {
+  for (const auto& [key, field] : {std::pair{"password_file", &SecurityConfig::password_file},
+                                   {"admin_password_file", &SecurityConfig::admin_password_file},
+                                   {"peer_secret_file", &SecurityConfig::peer_secret_file},
+                                   {"tls_client_ca_file", &SecurityConfig::tls_client_ca_file}}) {
+    if (!(running.*field).empty() && (next.*field).empty()) {
+      ThrowError("{} is no longer set; removing it needs a restart", key);
+    }
+  }
+}
+
 HandshakePools::HandshakePools(io::Runtime& runtime, server::NodeOptions& node) {
   const auto create_pool = [&](std::optional<io::HandshakePool>& pool, size_t thread_count,
                                size_t max_active_count) {

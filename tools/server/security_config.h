@@ -34,6 +34,10 @@ struct SecurityConfig {
 server::SecurityOptions LoadSecurityOptions(const SecurityConfig& config,
                                             const server::NodeOptions& node);
 
+// Throws if `next` lacks a key of `running` without which the node admits more, as a truncated
+// configuration file does.
+void CheckRestrictionsRemain(const SecurityConfig& running, const SecurityConfig& next);
+
 // The threads that compute a node's TLS handshakes. Clients, dialed peers and accepted peers each
 // have a pool, so that none can make another wait. There is no thread if TLS is off.
 class HandshakePools {

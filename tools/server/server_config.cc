@@ -325,7 +325,7 @@ void ServerConfigLoader::CheckLimits(const ServerConfig& config) const {
   ThrowError("{} (see {})", std::string(status.message()), fmt::join(origins, ", "));
 }
 
-// A reload also needs the required keys, so that a truncated file does not remove the passwords.
+// A reload also needs the required keys, which a truncated file may lack.
 ServerConfig ServerConfigLoader::ApplyValues(const Values& values, bool is_reload) {
   ServerConfig config;
   for (const Key& key : kKeys) {
