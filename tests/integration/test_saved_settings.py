@@ -46,6 +46,30 @@ def test_reload_of_a_deeply_dotted_key_fails(cluster, password_path, tmp_path):
     assert is_accepted(cluster, OLD_PASSWORD)
 
 
+def test_reload_of_a_truncated_configuration_keeps_the_secrets(cluster, password_path, tmp_path):
+    admin_path = tmp_path / "admin"
+    admin_path.write_text(NEW_PASSWORD)
+    lines = [f'password_file = "{password_path}"', f'admin_password_file = "{admin_path}"',
+             f'peer_secret_file = "{admin_path}"']
+    path = tmp_path / "node.toml"
+    path.write_text("\n".join(lines))
+    cluster.create(cores=1, server_option=f"config={path}")
+    for line_count, line in enumerate(lines):
+        path.write_text("\n".join(lines[:line_count]))
+        assert f"{line.split()[0]} is no longer set" in reload_node(cluster, 0)
+    assert is_accepted(cluster, NEW_PASSWORD)
+    path.write_text("\n".join(lines))
+    assert reload_node(cluster, 0).startswith("Reloaded")
+
+
+def test_flag_replaces_a_saved_server_option(cluster):
+    cluster.create(cores=1, server_option="memory=96MiB")
+    cluster.kill_processes(0)
+    cluster.run_local("start", "--memory=128MiB")
+    command = cluster.get_processes(0)[0].cmdline()
+    assert [flag for flag in command if flag.startswith("--memory")] == ["--memory=128MiB"]
+
+
 def test_deeply_nested_digest_request_is_refused(shared_cluster):
     request = '{"command":"digest","positions":' + "[" * 260_000 + "]" * 260_000 + "}"
     with pytest.raises(redis.ResponseError, match="nested 260001 levels deep"):

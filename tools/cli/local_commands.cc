@@ -136,8 +136,12 @@ std::function<std::string(const std::string&)> CreateCheck(Parser parse) {
 void AddSettingFlags(CLI::App& command, LocalFlags& flags) {
   const auto add_flag = [&]<typename T>(const char* name, T LocalSettings::*member,
                                         const char* description) {
-    const auto add_override = [&flags, member](const T& value) {
-      flags.overrides.push_back([=](LocalSettings& settings) { settings.*member = value; });
+    const auto add_override = [&flags, name, member](const T& value) {
+      flags.overrides.push_back([=](LocalSettings& settings) {
+        settings.*member = value;
+        // A saved server option of the same name would override it.
+        settings.SetServerOption(fmt::format("{}=", std::string_view(name).substr(2)));
+      });
     };
     CLI::Option* const option = command.add_option_function<T>(name, add_override, description);
     if constexpr (fmt::is_formattable<T>()) {
