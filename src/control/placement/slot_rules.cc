@@ -66,12 +66,17 @@ class VoterSelection {
   void ReplaceFailedVoters() {
     AddVoter(required_leader_, kReplicaCount);
     if (assignment_.IsRecoveryForced()) AddRecoverySource();
-    AddUsableVoters(latest_, kReplicaCount);
+    const Member substitute = FindReplaceableSubstitute();
+    for (const Member voter : latest_.voters) {
+      if (voter != substitute && IsUsable(voter)) AddVoter(voter, kReplicaCount);
+    }
     if (next_.voters.size() >= kMinVoterCount &&
         std::ranges::is_permutation(next_.voters, latest_.voters)) {
       return;
     }
-    AddUsableVoters(assignment_.active, kReplicaCount);
+    for (const Member voter : assignment_.active.voters) {
+      if (IsUsable(voter)) AddVoter(voter, kReplicaCount);
+    }
     // A damaged voter is preferable to a node that may need a full copy. So is a lagging one,
     // unless an activation waits for it.
     for (const Member voter : assignment_.active.voters) {
@@ -134,10 +139,18 @@ class VoterSelection {
     }
   }
 
-  void AddUsableVoters(const Configuration& configuration, size_t max_count) {
-    for (const Member voter : configuration.voters) {
-      if (IsUsable(voter)) AddVoter(voter, max_count);
-    }
+  // Returns the second of two pending voters if it is a learner that has not caught up, and a node
+  // of the active configuration has returned, which is likely to need no copy. Otherwise Member{}.
+  Member FindReplaceableSubstitute() const {
+    const Configuration& active = assignment_.active;
+    if (latest_.voters.size() != kMinVoterCount || assignment_.IsRecoveryForced()) return {};
+    const Member follower = latest_.voters.back();
+    const bool has_returned_voter = std::ranges::any_of(active.voters, [&](Member voter) {
+      return !latest_.HasNode(voter.node) && IsUsable(FindCurrentMember(voter.node));
+    });
+    const bool is_behind =
+        !active.HasNode(follower.node) && !IsReported(ReportType::kLearnerReady, follower);
+    return has_returned_voter && is_behind ? follower : Member{};
   }
 
   void AddUsableNode(NodeId node, size_t max_count) {

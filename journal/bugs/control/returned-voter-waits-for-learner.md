@@ -1,0 +1,14 @@
+# A restarted voter waited for the catch-up of its substitute
+
+**Found by** an independent model tester of the control plane. Of three nodes, one was catching up, and another restarted. Up to 15,000 slots refused puts for 21 to 44 s after its return.
+
+**Cause.** The controller had made the learner the second pending voter, and kept it until the leader reported it as lagging. The leader does so only at each slot's turn in its transfer queue, about 700 times a second.
+
+**Fix.** A node of the active configuration that is up again replaces such a substitute at once, unless the substitute has caught up or leads, or the returned node is reported as lagging or damaged.
+The controller already had this preference if both were up when it chose. With 5 million rows, every slot accepted a put 1.1 s after the registration.
+
+**Rejected.** Reporting every voter whose replay waits for a second. A returned node with thousands of short replays would be exchanged for the learner, and back.
+
+**Cost.** If the node returns empty, the slots come back to the substitute only as the leader reports that.
+
+**Test.** Five cases of `SlotRulesTest.SelectsVotersAndThenKeepsThem`.
