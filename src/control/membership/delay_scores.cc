@@ -17,6 +17,9 @@ constexpr int kSevereRatio = 7;
 constexpr double kDecayRate = 0.25;
 // Bounds the time for which a node counts as slow after its fault has ended.
 constexpr Duration kMaxScore = std::chrono::milliseconds(1200);
+// A node that does not run sends no report, so its next one covers the time since the last. This
+// limit keeps a single stall from being a fault.
+constexpr Duration kMaxReportWeight = kDelayInterval * 5 / 2;
 constexpr double kMeanWeight = 0.25;  // Of the latest interval in a mean delay.
 // Without a high load, a score rises at most at the rate of its delay divided by the first of
 // these, and at most at the second.
@@ -32,6 +35,10 @@ Duration ScaleDuration(Duration duration, double factor) {
 void DelayScores::RecordDelays(const protocol::SlotMap& map, Member origin,
                                const protocol::ResourceDelays& delays, bool has_high_load,
                                Instant now) {
+  const auto previous = records_.find(origin.node);
+  const Duration age = previous == records_.end() ? Duration{} : now - previous->second.update_time;
+  const Duration weight =
+      std::clamp(std::min(age, delays[protocol::kCpu]), kDelayInterval, kMaxReportWeight);
   Record record = GetRecord(origin, now);
   Duration delay{};
   for (const Resource resource : protocol::kResources) {
@@ -47,7 +54,7 @@ void DelayScores::RecordDelays(const protocol::SlotMap& map, Member origin,
         has_high_load ? 1 : std::min(delays[resource] / kLowLoadReferenceDelay, kMaxLowLoadRate);
     const double rate = std::min(severity * (1 + kDecayRate), max_rate + kDecayRate);
     Duration& score = record.scores[resource];
-    score = std::min(score + ScaleDuration(kDelayInterval, rate), kMaxScore);
+    score = std::min(score + ScaleDuration(weight, rate), kMaxScore);
   }
   records_[origin.node] = record;
 }

@@ -12,6 +12,8 @@ using namespace std::chrono_literals;
 // A node that is cut off loses all fresh answers before it suspects its first peer.
 static_assert(kFreshAnswerAge + 2 * kHeartbeatInterval < kSuspicionTimeout);
 static_assert(kFreshAnswerAge <= kShortSuspicionTimeout);
+// By then, other nodes have reported a peer that is silent to them too.
+constexpr Duration kMaxLateAnswerAge = kSuspicionTimeout + 2 * kHeartbeatInterval;
 constexpr Duration kMaxRoundGap = kHeartbeatInterval * 5 / 2;
 constexpr Duration kConnectionGracePeriod = 400ms;
 
@@ -135,10 +137,14 @@ bool PeerLiveness::HasReachableMajority(Duration max_answer_age) const {
 }
 
 bool PeerLiveness::HearsAllPeers() const {
-  return IsConnected() && std::ranges::all_of(peers_, [&](const auto& entry) {
-           const auto& [node, peer] = entry;
-           return HasJustAnswered(peer) || !IsAnswerExpected(node, peer);
-         });
+  size_t late_count = 0;
+  for (const auto& [node, peer] : peers_) {
+    if (HasJustAnswered(peer) || !IsAnswerExpected(node, peer)) continue;
+    if (++late_count > 1 || peer.has_refused ||
+        peer.answered_time < GetDetectionTime() - kMaxLateAnswerAge)
+      return false;
+  }
+  return IsConnected();
 }
 
 Duration PeerLiveness::ComputeNetworkDelay() const {

@@ -84,7 +84,8 @@ class PeerLiveness {
   // Returns whether a peer has just answered, and that peer or this node is a data node.
   bool IsConnected() const;
   bool HasReachableMajority(Duration max_answer_age = kFreshAnswerAge) const;
-  // Returns whether every peer that is not marked down has just answered.
+  // Returns whether every peer that is not marked down has just answered. One may be a little
+  // late, which is its own fault if it answers too soon to be marked down.
   bool HearsAllPeers() const;
   // Returns the delay that the heartbeats to most of the live peers have, and that this loop's own
   // work or lateness does not explain.

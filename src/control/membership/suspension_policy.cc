@@ -128,6 +128,7 @@ void SuspensionPolicy::RecordSlotReports(std::span<const protocol::SlotReport> r
 
 Instant SuspensionPolicy::UpdateNodeStates(SlotMap& map, const LoadTable::Entries& loads,
                                            Instant now) {
+  InheritSlowness(map, now);
   std::erase_if(records_, [&](const auto& entry) {
     const auto& [member, record] = entry;
     return !map.IsCurrent(member) ||
@@ -161,6 +162,22 @@ bool SuspensionPolicy::IsDelayExpected(const SlotMap& map, Member member, Instan
   if (!has_high_load && IsLoadedByTransfer(map, member.node, protocol::kNetwork)) return true;
   // No request waits for a node without a vote, which starts or receives replicas.
   return activity_.IsReconfiguring(member.node, now) || !HasVote(map, member);
+}
+
+void SuspensionPolicy::InheritSlowness(const SlotMap& map, Instant now) {
+  for (const auto& [member, record] : records_) {
+    if (!IsSlowness(record.suspension_cause) || !map.nodes.contains(member.node) ||
+        map.IsCurrent(member)) {
+      continue;
+    }
+    NodeRecord& successor = records_[map.GetCurrentMember(member.node)];
+    successor.suspension_cause = record.suspension_cause;
+    successor.probation = kMinProbation;
+    successor.suspension_start_time = now;
+    const bool is_on_probation = record.is_probation_interrupted || now < record.probation_end_time;
+    successor.probation_end_time =
+        is_on_probation ? now + kMinProbation : record.probation_end_time;
+  }
 }
 
 void SuspensionPolicy::UpdateStuckMarks(Instant now) {

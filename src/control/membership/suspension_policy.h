@@ -87,6 +87,8 @@ class SuspensionPolicy {
 
   // Returns whether the cluster's own work may cause the delays of `member`.
   bool IsDelayExpected(const protocol::SlotMap& map, Member member, Instant now) const;
+  // Gives the next process of each node that was slow the record of that, and a short probation.
+  void InheritSlowness(const protocol::SlotMap& map, Instant now);
   void UpdateStuckMarks(Instant now);
   void UpdateSlowResource(const protocol::SlotMap& map, const LoadTable::Entries& loads,
                           Member member, Instant now);

@@ -13,11 +13,8 @@ import socket
 import subprocess
 import sys
 import tempfile
-import threading
 import time
 import traceback
-import urllib.error
-import urllib.request
 from pathlib import Path
 
 BIN_DIRECTORY = Path(os.environ.get("SLOTKV_BIN", "build/release/bin")).resolve()
@@ -25,7 +22,6 @@ BASE_PORT = int(os.environ.get("BASE_PORT", "24000"))
 IS_CONTROL_RUN = "--control" in sys.argv
 MAX_NODE_COUNT = 48
 START_TIME = time.monotonic()
-HTTP_OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 CLUSTERS = []
 
 
@@ -112,7 +108,7 @@ class Cluster:
             **server_options,
         }
         self.nodes, self.node_options, self.processes = {}, {}, []
-        self.paused_nodes, self.workload = set(), {}
+        self.workload = {}
         self.etcd_port = BASE_PORT + 3 * MAX_NODE_COUNT
         self.etcd_hosts = ["127.0.0.1"]
         CLUSTERS.append(self)
@@ -216,20 +212,11 @@ class Cluster:
 
     def stop_nodes(self, *nodes, signal_number=signal.SIGKILL):
         processes = [self.nodes.pop(node) for node in nodes]
-        self.paused_nodes.difference_update(nodes)
         for process in processes:
             process.send_signal(signal_number)
         for process in processes:
             process.wait(60)
         time.sleep(0.2)  # The kernel closes the sockets of an io_uring process after its exit.
-
-    def pause_node(self, node):
-        self.paused_nodes.add(node)
-        self.nodes[node].send_signal(signal.SIGSTOP)
-
-    def resume_node(self, node):
-        self.nodes[node].send_signal(signal.SIGCONT)
-        self.paused_nodes.discard(node)
 
     def erase_node(self, node):
         shutil.rmtree(self.directory / f"node{node}")
@@ -238,7 +225,7 @@ class Cluster:
         return sorted(
             node
             for node, process in list(self.nodes.items())
-            if process.poll() is None and node not in self.paused_nodes
+            if process.poll() is None
         )
 
     def get_status(self, node=None):
@@ -289,16 +276,6 @@ class Cluster:
             for line in path.read_text().splitlines()
             if "marked node" in line
         )
-
-    def get_http(self, node, path):
-        url = f"http://{self.get_address(node, 2)}{path}"
-        try:
-            with HTTP_OPENER.open(url, timeout=5) as response:
-                return response.status, response.read().decode().strip()
-        except urllib.error.HTTPError as error:
-            return error.code, error.read().decode().strip()
-        except OSError as error:
-            return None, repr(error)
 
     def run_command(self, *arguments, seed=None, timeout=100):
         """Runs `slotkv cluster ARGUMENTS`. The exit code is None after `timeout` seconds."""
@@ -474,28 +451,6 @@ def try_put(cluster, key, timeout=2):
         return True
     except slotkv.Error:
         return False
-
-
-class CpuThrottle:
-    """Stops a process for `stop_seconds` after each `run_seconds`, like a CPU quota."""
-
-    def __init__(self, process, run_seconds=0.01, stop_seconds=0.09):
-        self.process, self.is_stopped = process, False
-        self.thread = threading.Thread(
-            target=self.run_thread, args=(run_seconds, stop_seconds), daemon=True
-        )
-        self.thread.start()
-
-    def run_thread(self, run_seconds, stop_seconds):
-        while not self.is_stopped:
-            self.process.send_signal(signal.SIGSTOP)
-            time.sleep(stop_seconds)
-            self.process.send_signal(signal.SIGCONT)
-            time.sleep(run_seconds)
-
-    def stop_throttle(self):
-        self.is_stopped = True
-        self.thread.join()
 
 
 def run_scenario(scenario):

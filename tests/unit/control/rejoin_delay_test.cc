@@ -1,4 +1,4 @@
-// The delay that keeps a flapping node down must not keep a slot stopped.
+// The delay that keeps a flapping node down must not keep a slot stopped, or a sound node down.
 #include <gmock/gmock.h>
 
 #include "tests/unit/control/agent_cluster.h"
@@ -23,6 +23,28 @@ TEST(RejoinDelayTest, NodeThatAStoppedSlotNeedsRejoinsAtOnce) {
     cluster.KillNode(killed_node);
     EXPECT_TRUE(cluster.WaitForFailover(killed_node, 3s)) << "flapping node " << flapping_node;
   }
+}
+
+TEST(RejoinDelayTest, StallsOfOnePeerDoNotKeepANodeDown) {
+  constexpr NodeId kStallingNode = 2;
+  constexpr NodeId kPausedNode = 4;
+  AgentCluster cluster(6);
+  ASSERT_TRUE(cluster.WaitUntilSettled());
+  const auto run_stalls = [&](int stall_count) {
+    for (; stall_count > 0; --stall_count) {
+      cluster.GetProcess(kStallingNode).process->Pause();
+      cluster.world.RunFor(380ms);
+      cluster.GetProcess(kStallingNode).process->Resume();
+      cluster.world.RunFor(1150ms);
+    }
+  };
+  run_stalls(10);
+  cluster.GetProcess(kPausedNode).process->Pause();
+  run_stalls(2);
+  ASSERT_THAT(cluster.ListDownNodes(), testing::ElementsAre(kPausedNode));
+  cluster.GetProcess(kPausedNode).process->Resume();
+  run_stalls(2);
+  EXPECT_THAT(cluster.ListDownNodes(), testing::IsEmpty());
 }
 
 }  // namespace

@@ -76,6 +76,46 @@ TEST(SlowNodeTest, DelayOfFewRequestsNeedsLongerEvidence) {
   }
 }
 
+TEST(SlowNodeTest, NodeThatReportsOnlyBetweenItsStallsIsSuspended) {
+  constexpr Duration kStallDuration = 200ms;
+  AgentCluster cluster(6);
+  ASSERT_TRUE(cluster.WaitUntilSettled());
+  const NodeId node = (cluster.ReadMap().controller.node + 1) % 6;
+  AgentProcess& slow_process = cluster.GetProcess(node);
+  slow_process.health.delays = {kStallDuration};
+  const Instant deadline = cluster.world.GetTime() + 14s;
+  while (cluster.ReadMap().IsUp(node) && cluster.world.GetTime() < deadline) {
+    slow_process.process->Pause();
+    cluster.world.RunFor(kStallDuration);
+    slow_process.process->Resume();
+    cluster.world.RunFor(5ms);
+  }
+  EXPECT_TRUE(cluster.ReadMap().IsSuspended(node));
+}
+
+TEST(SlowNodeTest, SuspendedNodeVotesAfterARestartOnlyIfItHasRecovered) {
+  for (const Duration downtime : {0s, 10s}) {
+    SCOPED_TRACE(downtime / 1s);
+    AgentCluster cluster(4);
+    ASSERT_TRUE(cluster.WaitUntilSettled());
+    cluster.StartHighLoad();
+    cluster.GetProcess(kSlowNode).health.delays = {80ms};
+    ASSERT_TRUE(cluster.WaitForFailover(kSlowNode, 2s));
+    cluster.KillNode(kSlowNode);
+    cluster.world.RunFor(downtime);
+    cluster.StartNode(kSlowNode);
+    cluster.GetProcess(kSlowNode).health.delays = {80ms};
+    const auto has_vote = [](const protocol::SlotRange& range) {
+      return range.assignment.GetLatestConfiguration().HasNode(kSlowNode);
+    };
+    EXPECT_FALSE(cluster.WaitForMap(
+        [&](const SlotMap& map) { return std::ranges::any_of(map.ranges, has_vote); }, 30s));
+    cluster.StartNode(kSlowNode);
+    EXPECT_TRUE(cluster.WaitForMap(
+        [&](const SlotMap& map) { return std::ranges::any_of(map.ranges, has_vote); }, 4s));
+  }
+}
+
 TEST(SlowNodeTest, LateWriteCountsAsAHighLoad) {
   AgentCluster cluster(3);
   ASSERT_TRUE(cluster.WaitUntilSettled());
