@@ -87,6 +87,7 @@ class AgentImpl final : public Agent, private io::PeerHandler {
   void Start() override { registrar_.Start(); }
 
   void OnMapApplied(MapVersion version) override {
+    admin_.SetAppliedVersion(version);
     if (IsRunning()) monitor_->OnMapApplied(version);
   }
 

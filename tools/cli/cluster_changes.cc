@@ -20,6 +20,9 @@ constexpr double kRequestTimeoutSeconds = 20;
 constexpr double kMoveTimeoutSeconds = 24 * 3600;
 // For how long a command waits for a running node that has failed during its moves.
 constexpr double kRejoinTimeoutSeconds = 60;
+// For how long a finished command waits for a node that is up, but does not answer this machine.
+constexpr double kReplyTimeoutSeconds = 10;
+constexpr double kRestoreTimeoutSeconds = 60;
 constexpr auto kProgressInterval = std::chrono::seconds(1);
 // Twice as many as after a regroup.
 constexpr double kMaxUsualPeerCount = 8;
@@ -137,13 +140,17 @@ std::set<NodeId> ListFailedNodes(const json& initial_status, const json& status)
   return nodes;
 }
 
+bool LacksLeaders(const json& node) {
+  return node.value("leaders", 0) < node.value("target_leaders", 0);
+}
+
 // Returns a message if a node has failed but is still running, so that its moves may resume.
 std::string DescribeRejoiningNode(const ClusterSession& session, const json& status) {
   const std::set<NodeId> failed_nodes = ListFailedNodes(session.GetInitialStatus(), status);
   for (const json& node : status.at("nodes")) {
     const NodeId id = node.at("id");
-    if (failed_nodes.contains(id) && node.at("replicas") < node.at("target_replicas") &&
-        IsNodeRunning(session.CreateClient(node), id)) {
+    const bool lacks_slots = node.at("replicas") < node.at("target_replicas") || LacksLeaders(node);
+    if (failed_nodes.contains(id) && lacks_slots && IsNodeRunning(session.CreateClient(node), id)) {
       return fmt::format("node {} is {}, and has not rejoined yet", id,
                          node.at("state").get<std::string>());
     }
@@ -164,6 +171,9 @@ std::string DescribeShortfall(const json& initial_status, const json& status,
     if (count < planned_counts[id]) {
       text += fmt::format("Node {} has {} replicas instead of the planned {}. ", id, count,
                           planned_counts[id]);
+    } else if (failed_nodes.contains(id) && LacksLeaders(node)) {
+      text += fmt::format("Node {} leads {} slots instead of the planned {}. ", id,
+                          node.at("leaders").dump(), node.at("target_leaders").dump());
     } else if (node.at("draining") && count > planned_counts[id]) {
       text += fmt::format("Node {} is not drained and keeps {} replicas. ", id, count);
     }
@@ -175,6 +185,32 @@ std::string DescribeShortfall(const json& initial_status, const json& status,
   return text;
 }
 
+// Waits until each node that is up routes requests by map `version` or a later one. Nodes store and
+// apply a map after the controller has committed it.
+void WaitForAppliedMap(ClusterSession& session, MapVersion version, Deadline deadline) {
+  const Deadline reply_deadline = GetDeadline(kReplyTimeoutSeconds);
+  std::set<NodeId> finished_nodes;
+  WaitUntil(deadline, [&]() -> std::string {
+    const json status = session.Execute({{"command", "status"}});
+    for (const json& node : status.at("nodes")) {
+      const NodeId id = node.at("id");
+      if (node.at("state") != "up" || finished_nodes.contains(id)) continue;
+      AdminClient client = session.CreateClient(node);
+      client.timeout = kProbeTimeout;
+      try {
+        if (client.GetStatus().value("applied_version", version) < version) {
+          return fmt::format("node {} has not applied slot map {}", id, version);
+        }
+      } catch (const std::runtime_error& error) {
+        if (std::chrono::steady_clock::now() < reply_deadline) return error.what();
+        fmt::print(stderr, "Node {} may still name earlier leaders: {}\n", id, error.what());
+      }
+      finished_nodes.insert(id);
+    }
+    return "";
+  });
+}
+
 // Waits until nothing can move any more in the map of `plan` or a later one. Prints the progress to
 // stderr. Returns how the result falls short of the plan, or "".
 std::string WaitForMoves(const ChangeFlags& flags, ClusterSession& session, const json& plan) {
@@ -182,7 +218,8 @@ std::string WaitForMoves(const ChangeFlags& flags, ClusterSession& session, cons
   json status;
   ReplicaCounts unplaced_counts;
   Deadline rejoin_deadline = GetDeadline(kRejoinTimeoutSeconds);
-  WaitUntil(GetDeadline(flags.timeout_seconds), [&]() -> std::string {
+  const Deadline deadline = GetDeadline(flags.timeout_seconds);
+  WaitUntil(deadline, [&]() -> std::string {
     status = session.Execute({{"command", "status"}});
     if (status.at("version") < plan.at("version")) return "the node has an old slot map";
     session.SwitchToController(status);
@@ -204,6 +241,7 @@ std::string WaitForMoves(const ChangeFlags& flags, ClusterSession& session, cons
     }
     return moves;
   });
+  WaitForAppliedMap(session, status.at("version"), deadline);
   // After a cancellation, the controller may move replicas to restore the rack rule.
   const ReplicaCounts planned_counts =
       flags.is_cancel ? ReplicaCounts() : plan.value("planned_replicas", ReplicaCounts());
@@ -496,8 +534,8 @@ void AddClusterChangeCommands(CLI::App& cluster) {
       cluster, "restore-metadata", "Rebuild etcd's lost or outdated contents from the nodes",
       RunRestoreMetadata);
   restore.add_flag("--force", restore_flags.is_confirmed,
-                   "Do not wait for every voter's node; may lose data");
-  restore_flags.AddTimeoutTo(restore, kRequestTimeoutSeconds);
+                   "Do not wait for nodes that are stopped; may lose data");
+  restore_flags.AddTimeoutTo(restore, kRestoreTimeoutSeconds);
 }
 
 }  // namespace slotkv::tools

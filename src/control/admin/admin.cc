@@ -156,11 +156,18 @@ json AdminService::BuildStatus() const {
   if (is_stalled || !HasFinalQuorumSet(*map)) status["settled"] = false;
   if (is_stalled) {
     status["healthy"] = false;
+    std::vector<NodeId> absent_nodes = quorum_nodes;
+    std::erase_if(absent_nodes, [&](NodeId node) {
+      return map->nodes.contains(node) && !map->HasState(node, protocol::NodeState::kDown) &&
+             !monitor_->GetLiveness().IsUnreachable(node);
+    });
     status["problems"].push_back(fmt::format(
-        "too few nodes with data, of {}, have stored slot map {}, so it has no effect; start a "
+        "too few nodes with data, of {}, have stored slot map {}, so it has no effect{}{}; start a "
         "failed one, or run `slotkv cluster force-recover`",
-        fmt::join(quorum_nodes, ", "), map->version));
+        fmt::join(quorum_nodes, ", "), map->version,
+        absent_nodes.empty() ? "" : ": it awaits nodes ", fmt::join(absent_nodes, ", ")));
   }
+  status["applied_version"] = applied_version_;
   status["node"] = node_;
   status["registered"] = monitor_.has_value();
   status["metadata"] = kMetadataStateNames[static_cast<size_t>(metadata_.GetState())];

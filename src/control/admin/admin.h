@@ -10,10 +10,12 @@
 //    "map_confirmed": true,  False once the map has awaited its quorum of nodes for 2 s.
 //    "quorum_nodes": [0, 1, 2],  The nodes that count towards that quorum.
 //    "node": 0,          The node that answers.
+//    "applied_version": 12,  Of the map that all of its cores use.
 //    "registered": true, It has registered.
 //    "connected": true,  It hears a peer.
 //    "metadata": "available", "unreachable", "uninitialized", "stale", "full" or "foreign",
-//    "metadata_risk": "",  Not empty if the loss of one host ends the quorum of etcd.
+//    "metadata_risk": "",  Not empty if the loss of one host ends the quorum of etcd, a member does
+//                          not answer, or a certificate for etcd is about to expire.
 //    "control": {...},   The costs of the node that answers; see docs/performance.md.
 //    "unplaced_replicas": [[2, 310]],  [node, replicas that fit nowhere]; only on the controller.
 //    "awaited_nodes": [2],  Initial nodes that have not registered.
@@ -52,7 +54,8 @@
 //
 // {"command": "restore-metadata", "force": false} replaces etcd's stale contents by the newest map
 // of the nodes. Unless "force" is true, every voter's node and a quorum must have contributed
-// their maps. The reply lists the contributors:
+// their maps. Otherwise every running node must have, which takes a few seconds. The reply lists
+// the contributors:
 //   {"version": 1048588, "witnesses": [0, 1, 2]}
 //
 // An error with code kUnavailable may be retried; every request is idempotent.
@@ -93,6 +96,7 @@ class AdminService {
   void ExecuteRequest(const std::string& request, ReplyCallback on_done);
   // Returns the reply to "status" without "version", and without asking etcd first.
   nlohmann::json BuildStatus() const;
+  void SetAppliedVersion(MapVersion version) { applied_version_ = version; }
 
  private:
   using JsonCallback = Callback<void(absl::StatusOr<nlohmann::json>)>;
@@ -112,6 +116,7 @@ class AdminService {
   const std::optional<PeerMonitor>& monitor_;
   const std::optional<AckExchange>& acks_;
   const std::optional<Controller>& controller_;
+  MapVersion applied_version_ = 0;
   size_t request_count_ = 0;  // In progress.
 };
 
