@@ -55,6 +55,21 @@ nodes, and lose half of those in which one of four dies while another restarts.
 
 A forced quorum cannot be protected: the lost nodes never learn of it. If only they run, on an etcd from before, they continue.
 
+### A second check
+
+Another model checked each row against that condition.
+
+| Wait | Verdict |
+|---|---|
+| Half of the nodes, as two equal sides | Forced for one of the two sides. Nothing prefers either. |
+| Half of the nodes, as one of three racks | Not forced: only the other side has two voters of any slot. [It has ended](../../bugs/control/large-rack-takes-the-quorum.md). |
+| One dies while another restarts (second and third rows) | Forced. The groups (C, restarted B) and (A, B) share only B. Refusing the latter would end the failover of three nodes. |
+| The last two nodes | Forced for one of (C, restarted A) and (B, restarted C), which share only C. The second is a restart of one of the two nodes with every commit, the first needs a copy. So the choice stays. |
+| A power loss | Forced while a majority may fail over: the returning nodes must share more nodes with every majority than may have bad disks. A larger quorum for failovers would lower it by as much, and stop the failover from one of three racks. |
+| A new cluster | Forced for one of the first two nodes to register. [It has ended for the first](../../bugs/control/new-cluster-awaits-dead-node.md). |
+
+`status` names the nodes that a wait is for (`QuorumWaitTest.StatusNamesTheAwaitedNodes`).
+
 ## Checks
 
 | Check | Result |

@@ -121,6 +121,7 @@ void MapConfirmation::LinkMap(SlotMap& next) const {
   });
   if (ancestors.size() > kMaxCompleteAncestorCount + 1) EraseMiddleElement(ancestors);
   if (quorum_sets.empty()) quorum_sets = GetQuorumSets(*latest_map_);
+  OmitFirstInitialNode(*latest_map_, next);
   MarkRestartedNodes(*latest_map_, next, quorum_sets);
 }
 

@@ -7,6 +7,7 @@
 // 2. A map takes effect only once it is *confirmed*: a quorum of each of its quorum sets has stored
 //    it or a descendant (HasQuorum()).
 // 3. A map keeps the quorum sets of its parent, unless that is confirmed. It always keeps the last.
+//    OmitFirstInitialNode() is the only exception.
 //
 // Two branches therefore both need a quorum of the last set of their common ancestor. These share a
 // node with an intact disk, which has stored only one of them.
@@ -23,7 +24,7 @@ namespace slotkv::control {
 
 using MapPointer = std::shared_ptr<const protocol::SlotMap>;
 
-// A longer lineage omits ancestors. A node that has stored an omitted one takes it for a fork.
+// A longer lineage omits ancestors. MapStore keeps their stamps in etcd.
 inline constexpr size_t kMaxCompleteAncestorCount = 256;
 
 // Two facts that stay true, so an acknowledgement may be delayed, repeated or read from a backup.

@@ -1,5 +1,7 @@
 #include "control/confirmation/map_quorum.h"
 
+#include <span>
+
 #include "base/instrumentation.h"
 #include "control/membership/data_nodes.h"
 
@@ -13,8 +15,7 @@ using protocol::SlotMap;
 
 // At most one replica of each slot has a bad disk, and a set that has shrunk can have all of those.
 // A running node without slots does not count.
-size_t CountBadDisks(const SlotMap& map, const QuorumSet& set) {
-  NodeSet nodes = set.nodes;
+size_t CountBadDisks(const SlotMap& map, NodeSet nodes) {
   if (!SLOTKV_PLANTED_BUG("count_bad_disks_per_set")) {
     const DataNodes data_nodes(map);
     nodes |= data_nodes.GetVoters() | data_nodes.GetTargets();
@@ -36,7 +37,27 @@ bool IsQuorum(const SlotMap& map, const QuorumSet& set, const NodeSet& holders,
   if (2 * continuous_members.count() > node_count) return true;
   // This many members share more than CountBadDisks() nodes with any majority, or all of it.
   return 2 * members.count() > node_count &&
-         members.count() >= std::min(node_count, (node_count + 1) / 2 + CountBadDisks(map, set));
+         members.count() >=
+             std::min(node_count, (node_count + 1) / 2 + CountBadDisks(map, set.nodes));
+}
+
+// In three or more racks, a slot survives the loss of any one. So must a majority of the set, which
+// therefore omits nodes of a rack that has half of `nodes`, unless bad disks could then outvote it.
+NodeSet LimitLargestRack(const SlotMap& map, NodeSet nodes, size_t min_node_count) {
+  std::map<std::string_view, std::vector<NodeId>> nodes_by_rack;
+  for (const auto& [node, info] : map.nodes) {
+    if (nodes[node]) nodes_by_rack[info.rack].push_back(node);
+  }
+  if (nodes_by_rack.size() < kReplicaCount) return nodes;
+  for (const auto& [rack, rack_nodes] : nodes_by_rack) {
+    const size_t other_count = nodes.count() - rack_nodes.size();
+    if (rack_nodes.size() < other_count) continue;
+    if (2 * other_count > min_node_count && other_count > CountBadDisks(map, nodes)) {
+      for (const NodeId node : std::span(rack_nodes).subspan(other_count - 1)) nodes.reset(node);
+    }
+    break;
+  }
+  return nodes;
 }
 
 }  // namespace
@@ -54,7 +75,7 @@ NodeSet SelectQuorumNodes(const SlotMap& map, const NodeSet& reachable_nodes) {
   }
   const NodeSet& voters = data_nodes.GetVoters();
   const size_t min_node_count = std::max(kReplicaCount, voters.count() / 2 + 1);
-  NodeSet nodes = voters & ~down_nodes;
+  NodeSet nodes = LimitLargestRack(map, voters & ~down_nodes, min_node_count);
   for (const NodeSet& substitutes : {running_nodes & data_nodes.GetTargets(), running_nodes,
                                      down_nodes & reachable_nodes, voters}) {
     for (const NodeId node : protocol::ListNodes(substitutes & ~nodes)) {
@@ -87,6 +108,13 @@ bool HasQuorum(const SlotMap& map, const NodeSet& holders, const NodeSet& restar
     return IsQuorum(map, set, holders, restarted_holders) ||
            (&set != &sets.back() && SLOTKV_PLANTED_BUG("skip_replaced_quorum_set"));
   });
+}
+
+void OmitFirstInitialNode(const SlotMap& base, SlotMap& next) {
+  if (base.initial_nodes.size() != kReplicaCount || !base.nodes.empty() || next.nodes.size() != 1)
+    return;
+  next.lineage.quorum_sets = {
+      {.nodes = protocol::MakeNodeSet(base.initial_nodes).reset(next.nodes.begin()->first)}};
 }
 
 void MarkRestartedNodes(const SlotMap& base, const SlotMap& next, std::vector<QuorumSet>& sets) {

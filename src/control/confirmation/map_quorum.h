@@ -14,7 +14,8 @@ inline constexpr MapVersion kRestoreVersionGap = MapVersion{1} << 33;
 
 // Returns the nodes that should form the quorum set of `map`: those that have a vote and are not
 // marked down. Other running nodes, then `reachable_nodes` that are marked down, and then failed
-// voters fill the set up to three nodes and to a majority of the nodes that have a vote.
+// voters fill the set up to three nodes and to a majority of the nodes that have a vote. Of three
+// or more racks, none gets half of the set, if the others have enough nodes.
 protocol::NodeSet SelectQuorumNodes(const protocol::SlotMap& map,
                                     const protocol::NodeSet& reachable_nodes = {});
 
@@ -31,6 +32,11 @@ protocol::NodeSet GetQuorumNodes(const protocol::SlotMap& map);
 // process is not the one that `map` names.
 bool HasQuorum(const protocol::SlotMap& map, const protocol::NodeSet& holders,
                const protocol::NodeSet& restarted_holders = {});
+
+// If `next` has a cluster's first registration, of one of three initial nodes, makes the other two
+// its quorum set. A set of three new processes would need all of them. Two branches that differ in
+// this set are still exclusive: each registers all three nodes, two of which have the other's map.
+void OmitFirstInitialNode(const protocol::SlotMap& base, protocol::SlotMap& next);
 
 // Adds each node of `sets` whose process differs between `base` and `next` to `restarted_nodes`.
 void MarkRestartedNodes(const protocol::SlotMap& base, const protocol::SlotMap& next,

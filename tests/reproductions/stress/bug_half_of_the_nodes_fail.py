@@ -1,6 +1,6 @@
-"""A rack with two of the four nodes fails. Each slot loses only one of its three replicas.
+"""Two of four nodes fail at once. The tested slot loses only one of its three replicas.
 
-The control run kills one node of that rack.
+The control run kills one of them.
 """
 
 from harness import (
@@ -13,15 +13,11 @@ from harness import (
     wait_until,
 )
 
-RACKS = ["large", "large", "second", "third"]
 FAILOVER_TIMEOUT = 30
 
 
 def check_failover():
-    cluster = Cluster(len(RACKS))
-    cluster.node_options = {node: {"rack": rack} for node, rack in enumerate(RACKS)}
-    cluster.start_cluster()
-    require_condition("rack_violations" not in cluster.get_slot_counts(), "a rack has two replicas")
+    cluster = Cluster(4).start_cluster()
     key = next(
         find_key_of_slot(first_slot)
         for first_slot, _, leader in cluster.list_slot_ranges()

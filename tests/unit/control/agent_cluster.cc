@@ -32,7 +32,7 @@ bool IsMapStored(simulation::Disk& disk, const SlotMap& map) {
 
 AgentProcess::AgentProcess(simulation::Machine& machine, simulation::SimulatedEtcd& etcd,
                            NodeId node, Duration repair_delay,
-                           const std::string& advertised_address)
+                           const std::string& advertised_address, const std::string& rack)
     : process(machine.StartProcess()),
       leases(GetTime()),
       store(etcd.CreateClient(*process)),
@@ -44,7 +44,8 @@ AgentProcess::AgentProcess(simulation::Machine& machine, simulation::SimulatedEt
                 .value();
   agent = Agent::Create(
       {.node = node,
-       .info = {.peer_address = advertised_address.empty() ? address : advertised_address},
+       .info = {.peer_address = advertised_address.empty() ? address : advertised_address,
+                .rack = rack},
        .repair_delay = repair_delay},
       {process->GetControlLoop(), process->GetFileSystem(), network->GetTransport(kControlLoop),
        *store, leases, *this});
@@ -94,7 +95,9 @@ void AgentProcess::ApplyMap() {
   agent->SubmitReports(std::move(reports));
 }
 
-AgentCluster::AgentCluster(size_t node_count, uint64_t seed, size_t slot_count) : world(seed) {
+AgentCluster::AgentCluster(size_t node_count, uint64_t seed, size_t slot_count,
+                           std::map<NodeId, std::string> racks)
+    : world(seed), racks_(std::move(racks)) {
   spdlog::set_level(spdlog::level::off);
   BootstrapOptions options{.cluster_id = "first", .used_slot_count = slot_count};
   for (size_t node = 0; node < node_count; ++node) {
@@ -111,7 +114,8 @@ void AgentCluster::StartNode(NodeId node) {
     processes_.emplace_back();
   }
   KillNode(node);
-  processes_[node] = std::make_unique<AgentProcess>(*machines_[node], etcd, node, repair_delay);
+  processes_[node] =
+      std::make_unique<AgentProcess>(*machines_[node], etcd, node, repair_delay, "", racks_[node]);
   processes_[node]->on_publication = [this](const MapPointer& map) { CheckPublishedMap(map); };
 }
 

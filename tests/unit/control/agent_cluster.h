@@ -14,7 +14,8 @@ namespace slotkv::control {
 class AgentProcess final : public AgentHost {
  public:
   AgentProcess(simulation::Machine& machine, simulation::SimulatedEtcd& etcd, NodeId node,
-               Duration repair_delay, const std::string& advertised_address = "");
+               Duration repair_delay, const std::string& advertised_address = "",
+               const std::string& rack = "");
   ~AgentProcess() override { process->Crash(); }
 
   void OnRegistered(const std::string& cluster_id, Incarnation incarnation) override;
@@ -47,8 +48,9 @@ class AgentProcess final : public AgentHost {
 
 class AgentCluster {
  public:
-  // Initializes etcd and starts the nodes.
-  explicit AgentCluster(size_t node_count, uint64_t seed = 1, size_t slot_count = 60);
+  // Initializes etcd and starts the nodes. `racks` is by node; the others have no rack.
+  explicit AgentCluster(size_t node_count, uint64_t seed = 1, size_t slot_count = 60,
+                        std::map<NodeId, std::string> racks = {});
   AgentCluster(const AgentCluster&) = delete;
   AgentCluster& operator=(const AgentCluster&) = delete;
   ~AgentCluster() { processes_.clear(); }
@@ -91,6 +93,7 @@ class AgentCluster {
   void CheckPublishedMap(const MapPointer& map);
   bool IsPublishedWithFinalQuorumSet(const protocol::SlotMap& map) const;
 
+  std::map<NodeId, std::string> racks_;
   std::map<MapVersion, MapPointer> published_maps_;
   MapStore map_store_{etcd.GetDirectClient(), "slotkv"};
   MapPointer stored_map_;
