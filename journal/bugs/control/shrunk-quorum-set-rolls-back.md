@@ -11,7 +11,8 @@ With the two that lack the map they were a quorum, and rolled it back. The guara
 The first version counted every node of the map. An independent model tester showed that one spare node then made five nodes need all five after a power loss.
 
 **What cannot be closed.** A set shrinks as nodes fail, down to two. If a majority of it confirms a map, and etcd and all of those disks then lose it, no machine has a trace of that map or of the writes under it.
-Every rule that starts the cluster without that map's history must start it with it too. The test now runs every history, and accepts a rollback only if a whole majority that has confirmed a map has lost its disks.
+Every rule that starts the cluster without that map's history must start it with it too. The test runs every history. It accepts a rollback only if the bad disks are a majority of the voters that were running when the set was chosen which both branches need. That is 3 of 100,000 random histories.
+A first version looked at the voters of the last confirmed map before the fork, and failed for one of them: the set lags behind the voters while maps are unconfirmed.
 
 **Cost.** After a power loss, a cluster that had nodes down needs more of the others: all five of the example instead of four, and 161 of 190 instead of 158 if 10 of 200 were down.
 

@@ -82,7 +82,7 @@ class LostMetadataTest : public testing::Test {
   }
 
   absl::Status RestoreMetadata(NodeId node) {
-    world_.RunFor(4s);
+    world_.RunFor(3s);
     return cluster_.ExecuteAdmin(node, {{"command", "restore-metadata"}}).status();
   }
 
@@ -170,7 +170,7 @@ TEST_F(LostMetadataTest, ActivationSurvivesTheLossOfEtcdAndOfItsFirstPublisher) 
   cluster_.etcd.SetContents({});
   for (const NodeId node : {0, 1, 2}) cluster_.StartNode(node);
   RestartWithEmptyDisk(publisher);
-  world_.RunFor(4s);
+  world_.RunFor(3s);
   EXPECT_TRUE(CoversEpochs(cluster_.ReadMap(), *activated_map));
 }
 

@@ -1,6 +1,7 @@
 // Checks the rules of map confirmation on histories in which etcd accepts any commit on any map.
 #include "control/confirmation/map_confirmation.h"
 
+#include <absl/base/config.h>
 #include <gtest/gtest.h>
 
 #include <bit>
@@ -8,6 +9,7 @@
 
 #include "base/instrumentation.h"
 #include "control/confirmation/map_quorum.h"
+#include "control/membership/data_nodes.h"
 #include "control/metadata/map_merge.h"
 #include "control/placement/placement.h"
 #include "tests/unit/control/test_maps.h"
@@ -49,6 +51,8 @@ struct Proposal {
   Kind kind = Kind::kSetVoters;
   uint32_t argument = 0;  // The voters, the node, or the index of the second parent.
 };
+
+enum class Outcome : uint8_t { kNoRollback, kExcusedRollback, kRollback };
 
 // All maps that were ever committed, and what the nodes did with them. An empty disk accepts every
 // map that an old one does, so it stands for both.
@@ -142,34 +146,21 @@ class History {
     }
   }
 
-  // Returns whether a whole majority that has confirmed a map has lost its disks. The other nodes
-  // then need not have any trace of that map.
-  bool IsConfirmedMapErased() const {
-    for (size_t index = 1; index < maps_.size(); ++index) {
-      if (!IsConfirmed(index)) continue;
-      NodeSet holders;
-      for (const MapAck& ack : acks_) {
-        if (IsAncestor(index, ack.stored_map.commit_id)) holders.set(ack.origin.node);
-      }
-      for (const protocol::QuorumSet& set : GetQuorumSets(GetMap(index))) {
-        if (2 * (set.nodes & holders & NodeSet(bad_disks_)).count() > set.nodes.count())
-          return true;
-      }
-    }
-    return false;
-  }
-
-  // Returns whether two confirmed maps are on different branches, or the later lowers an epoch.
-  bool HasRollback() const {
+  // A rollback is a pair of confirmed maps on different branches, or of which the later lowers an
+  // epoch.
+  Outcome FindRollback() const {
+    Outcome outcome = Outcome::kNoRollback;
     for (size_t later = 0; later < maps_.size(); ++later) {
       for (size_t earlier = 0; earlier < later && IsConfirmed(later); ++earlier) {
-        if (IsConfirmed(earlier) &&
-            !(IsAncestor(earlier, later) && CoversEpochs(GetMap(later), GetMap(earlier)))) {
-          return true;
+        if (!IsConfirmed(earlier) ||
+            (IsAncestor(earlier, later) && CoversEpochs(GetMap(later), GetMap(earlier)))) {
+          continue;
         }
+        if (!IsAssumptionBroken(earlier, later)) return Outcome::kRollback;
+        outcome = Outcome::kExcusedRollback;
       }
     }
-    return false;
+    return outcome;
   }
 
  private:
@@ -187,6 +178,23 @@ class History {
   bool IsConfirmed(size_t index) const { return (confirmed_maps_ >> index & 1) != 0; }
   bool IsAncestor(size_t ancestor, size_t index) const {
     return (maps_[index].ancestors >> ancestor & 1) != 0;
+  }
+
+  // docs/guarantees.md assumes that the bad disks are no majority of the running voters. Returns
+  // whether they are for the map that chose the quorum set which both branches need.
+  bool IsAssumptionBroken(size_t earlier, size_t later) const {
+    if (IsAncestor(earlier, later)) return false;
+    size_t index = std::bit_width(maps_[earlier].ancestors & maps_[later].ancestors) - 1;
+    const auto get_last_set = [&](size_t map_index) {
+      return GetQuorumSets(GetMap(map_index)).back().nodes;
+    };
+    for (std::optional<size_t> parent = maps_[index].parent_index;
+         parent && get_last_set(*parent) == get_last_set(index);
+         parent = maps_[index].parent_index) {
+      index = *parent;
+    }
+    const NodeSet voters = DataNodes(GetMap(index)).GetVoters();  // None of them is down.
+    return 2 * (voters & NodeSet(bad_disks_)).count() > voters.count();
   }
 
   // Returns the state of a node that has received the map `index` after its parent.
@@ -212,13 +220,15 @@ class History {
 struct SearchResult {
   void AddHistory(const History& history) {
     ++history_count;
-    if (history.HasRollback()) ++(history.IsConfirmedMapErased() ? erased_count : rollback_count);
+    const Outcome outcome = history.FindRollback();
+    rollback_count += outcome == Outcome::kRollback ? 1 : 0;
+    excused_count += outcome == Outcome::kExcusedRollback ? 1 : 0;
     confirmed_count += history.GetConfirmedCount() - 1;
   }
 
   size_t history_count = 0;
   size_t rollback_count = 0;
-  size_t erased_count = 0;  // Of the rollbacks that no rule can prevent.
+  size_t excused_count = 0;
   size_t confirmed_count = 0;
 };
 
@@ -277,8 +287,8 @@ SearchResult DrawHistories(size_t history_count) {
 }
 
 void ExpectNoRollback(const SearchResult& result) {
-  fmt::print("{} histories, {} confirmed maps, {} rollbacks of erased maps\n", result.history_count,
-             result.confirmed_count, result.erased_count);
+  fmt::print("{} histories, {} confirmed maps, {} excused rollbacks\n", result.history_count,
+             result.confirmed_count, result.excused_count);
   EXPECT_EQ(result.rollback_count, 0);
   EXPECT_GT(result.confirmed_count, result.history_count / 2);
 }
@@ -289,12 +299,18 @@ TEST(MapConfirmationTest, NoShortHistoryHasARollback) {
   ExpectNoRollback(EnumerateHistories(/*node_count=*/5, /*depth=*/2));
 }
 
-// It needs minutes.
-TEST(MapConfirmationTest, DISABLED_NoLongerHistoryHasARollback) {
-  ExpectNoRollback(DrawHistories(100'000));
+// Each takes up to two minutes, and ten times as long with a sanitizer.
+#ifndef ABSL_HAVE_ADDRESS_SANITIZER
+TEST(LongMapSearchTest, NoRandomHistoryHasARollback) { ExpectNoRollback(DrawHistories(100'000)); }
+
+TEST(LongMapSearchTest, NoHistoryOfFourNodesHasARollback) {
   ExpectNoRollback(EnumerateHistories(/*node_count=*/4, /*depth=*/3));
+}
+
+TEST(LongMapSearchTest, NoHistoryOfThreeNodesHasARollback) {
   ExpectNoRollback(EnumerateHistories(/*node_count=*/3, /*depth=*/4));
 }
+#endif
 
 TEST(MapConfirmationTest, NoRandomHistoryHasARollback) { ExpectNoRollback(DrawHistories(2000)); }
 
