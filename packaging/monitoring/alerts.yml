@@ -58,7 +58,7 @@ groups:
         expr: max by (job) (slotkv_metadata_at_risk) > 0
         for: 15m
         labels: {severity: warning}
-        annotations: {summary: "The etcd of {{ $labels.job }} does not survive the loss of one host"}
+        annotations: {summary: "The etcd of {{ $labels.job }} has a dead member or an expiring certificate, or needs one host"}
       - alert: SlotkvWritesRefused
         expr: rate(slotkv_refusals_total{reason=~"disk_full|index_full"}[5m]) > 0
         labels: {severity: critical}

@@ -6,6 +6,7 @@ import shutil
 
 import pytest
 
+from harness.certificates import CertificateAuthority
 from harness.etcd_proxy import open_etcd_proxy, post_request
 from harness.monitoring import fetch_metrics, fetch_path, get_metrics_address
 from harness.programs import MIB, format_flags, wait_until
@@ -59,6 +60,42 @@ def test_quorum_on_one_host_is_refused_and_reported(cluster, proxy):
 
     proxy.member_hosts = [f"{host}.invalid" for host in "abc"]
     cluster.programs.run_command(*command)
+
+
+def wait_for_warning(cluster, text):
+    wait_until(lambda: text in cluster.run_cli("cluster", "wait-healthy").stdout.decode())
+    assert fetch_metrics(get_metrics_address(cluster, 0))["slotkv_metadata_at_risk"] == 1
+
+
+def test_dead_member_is_reported(cluster):
+    cluster.create(cores=1, etcd_members=3)
+    cluster.kill_processes(ETCD_INDEX + 2)
+    # A node checks the members after its start, and then every 30 s.
+    cluster.kill_processes(0)
+    cluster.run_local("start-node", "--node", 0)
+    address = cluster.get_local_status()["etcd"][2]["address"]
+    wait_for_warning(cluster, f"etcd does not answer at {address};")
+
+
+@pytest.mark.parametrize("expiring_side", ["client", "member"])
+def test_expiring_certificate_is_reported(cluster, tmp_path, expiring_side):
+    cluster.create(cores=1)
+    authority = CertificateAuthority(tmp_path / "authority")
+    client, member = (authority.issue_certificate(side, days=13 if side == expiring_side else 15)
+                      for side in ("client", "member"))
+    address = get_etcd_address(cluster)
+    command = [argument.replace(f"http://{address}", f"https://{address}")
+               for argument in get_command_line(cluster, ETCD_INDEX)]
+    node_commands = [get_command_line(cluster, node) for node in range(3)]
+    cluster.kill_processes(0, 1, 2, ETCD_INDEX)
+    cluster.programs.start_process(*command, *format_flags(
+        cert_file=member.path, key_file=member.key_path, logger="zap", log_level="error"))
+    for node, node_command in enumerate(node_commands):
+        cluster.start_server(node, [*node_command, *format_flags(
+            etcd_ca_file=authority.path, etcd_certificate_file=client.path,
+            etcd_key_file=client.key_path)])
+    owner = client.path if expiring_side == "client" else address
+    wait_for_warning(cluster, f"the etcd certificate of {owner} expires within 14 days")
 
 
 def test_start_and_failover_with_slow_etcd(cluster, proxy):

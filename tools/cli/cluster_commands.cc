@@ -11,10 +11,8 @@
 namespace slotkv::tools {
 namespace {
 
-void PrintStatus(const nlohmann::json& status) {
-  const std::string problem = fmt::to_string(fmt::join(ListHealthProblems(status), "\n  "));
-  fmt::print("Cluster {}, map version {}: {}\n", status.at("cluster_id").get<std::string>(),
-             status.at("version").dump(), problem.empty() ? "healthy" : problem);
+// Prints what stops no slot yet, but lets a single failure do so.
+void PrintWarnings(const nlohmann::json& status) {
   if (const size_t slot_count = status.at("slots").value("rack_violations", size_t{0})) {
     fmt::print(
         "Warning: {} slots have too many voters in one rack. They move once another rack has a "
@@ -24,6 +22,13 @@ void PrintStatus(const nlohmann::json& status) {
   if (const std::string risk = status.value("metadata_risk", ""); !risk.empty()) {
     fmt::print("Warning: {}.\n", risk);
   }
+}
+
+void PrintStatus(const nlohmann::json& status) {
+  const std::string problem = fmt::to_string(fmt::join(ListHealthProblems(status), "\n  "));
+  fmt::print("Cluster {}, map version {}: {}\n", status.at("cluster_id").get<std::string>(),
+             status.at("version").dump(), problem.empty() ? "healthy" : problem);
+  PrintWarnings(status);
   if (!status.at("settled") && problem.empty()) fmt::print("{}\n", DescribeMoves(status));
   constexpr const char* kRowFormat = "{:>4}  {:<21}  {:<14}  {:>8}  {:>7}  {}\n";
   fmt::print(kRowFormat, "NODE", "ADDRESS", "STATE", "REPLICAS", "LEADERS", "RACK");
@@ -75,6 +80,7 @@ void RunWaitHealthy(const ClusterFlags& flags) {
     fmt::print("Every slot has three live voters, but {}\n",
                fmt::join(ListHealthProblems(status), "\n  "));
   }
+  if (!flags.is_json) PrintWarnings(status);
 }
 
 void AddInitCommand(CLI::App& cluster) {

@@ -62,6 +62,7 @@ Registrar::Registrar(const AgentOptions& options, io::EventLoop& loop, const Map
 void Registrar::SetStoredMap(const MapPointer& map) {
   if (const NodeInfo* const info = map ? map->FindNode(node_) : nullptr) {
     stored_token_ = info->registration_token;
+    stored_incarnation_ = checked_incarnation_ = info->incarnation;
   }
 }
 
@@ -78,11 +79,9 @@ void Registrar::StartAttempt() {
 
 void Registrar::CheckAdmission() {
   const NodeInfo* const predecessor = replica_.GetMap()->FindNode(node_);
-  if (predecessor == nullptr) {
-    if (!stored_token_) return CommitRegistration(0);
-    SLOTKV_PROBE("control.removed_node_refused");
-    return RefuseRegistration(fmt::format(
-        "node {} was removed from the cluster; to add it again, empty its data directory", node_));
+  if (predecessor == nullptr) return stored_token_ ? RefuseRemovedNode() : CommitRegistration(0);
+  if (stored_token_ && predecessor->incarnation != checked_incarnation_) {
+    return CheckRemoval(*predecessor);
   }
   const bool is_restart = stored_token_ && predecessor->peer_address == info_.peer_address;
   if (is_restart || predecessor->incarnation == stopped_incarnation_) {
@@ -91,10 +90,23 @@ void Registrar::CheckAdmission() {
   ProbePredecessor(*predecessor);
 }
 
+// A record from a backup of etcd may be of a removal that never took effect. The node's incarnation
+// then precedes it.
+void Registrar::CheckRemoval(const NodeInfo& predecessor) {
+  metadata_.ReadOwnRemoval(
+      [this, incarnation = predecessor.incarnation](const absl::StatusOr<MapVersion>& version) {
+        if (is_stopped_) return;
+        if (!version.ok()) return attempt_timer_->Start(kRetryDelay);
+        if (stored_incarnation_ < *version && *version < incarnation) return RefuseRemovedNode();
+        checked_incarnation_ = incarnation;
+        CheckAdmission();
+      });
+}
+
 // A predecessor that does not answer may only be unreachable from this machine. Unless this process
 // has its address or its data directory, it therefore waits until the cluster marks it down,
 // provided that the cluster can. It also waits if no node answers, since it may be cut off from all
-// of them.
+// of them, unless it has a data directory and no node shows itself in etcd either.
 void Registrar::ProbePredecessor(const NodeInfo& predecessor) {
   const bool needs_confirmation = predecessor.state == protocol::NodeState::kUp &&
                                   predecessor.peer_address != info_.peer_address &&
@@ -122,7 +134,12 @@ void Registrar::ProbePredecessor(const NodeInfo& predecessor) {
           "nodes are reachable",
           node_, predecessor.peer_address, running_nodes.size());
     }
-    attempt_timer_->Start(kRetryDelay);
+    if (!running_nodes.empty() || !stored_token_) return attempt_timer_->Start(kRetryDelay);
+    metadata_.CheckClusterStopped(
+        [this, incarnation = predecessor.incarnation](bool is_cluster_stopped) {
+          if (is_cluster_stopped) stopped_incarnation_ = incarnation;
+          attempt_timer_->Start(kRetryDelay);
+        });
   });
 }
 
@@ -136,6 +153,12 @@ void Registrar::CommitRegistration(Incarnation replaced_incarnation) {
                               ? DrawConflictBackoff(loop_, ++conflict_count_, kRetryDelay)
                               : kRetryDelay);
   });
+}
+
+void Registrar::RefuseRemovedNode() {
+  SLOTKV_PROBE("control.removed_node_refused");
+  RefuseRegistration(fmt::format(
+      "node {} was removed from the cluster; to add it again, empty its data directory", node_));
 }
 
 void Registrar::RefuseRegistration(const std::string& message) {

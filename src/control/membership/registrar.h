@@ -30,8 +30,11 @@ class Registrar {
  private:
   void StartAttempt();
   void CheckAdmission();
+  // Refuses the process if its data directory is from before its node ID was removed and reused.
+  void CheckRemoval(const protocol::NodeInfo& predecessor);
   void ProbePredecessor(const protocol::NodeInfo& predecessor);
   void CommitRegistration(Incarnation replaced_incarnation);
+  void RefuseRemovedNode();
   void RefuseRegistration(const std::string& message);
 
   NodeId node_;
@@ -44,6 +47,8 @@ class Registrar {
   std::unique_ptr<io::Timer> attempt_timer_;
   // The registration token of the last process that stored a map in this data directory.
   std::optional<uint64_t> stored_token_;
+  Incarnation stored_incarnation_ = 0;   // Of that process.
+  Incarnation checked_incarnation_ = 0;  // No removal lies between the stored one and it.
   Incarnation stopped_incarnation_ = 0;  // A probe found that it is not running.
   Incarnation awaited_incarnation_ = 0;  // The wait for its end has been logged.
   int conflict_count_ = 0;

@@ -12,6 +12,7 @@
 #include "base/secrets.h"
 #include "control/metadata/etcd_codec.h"
 #include "control/metadata/etcd_timeout.h"
+#include "tls/context.h"
 
 namespace slotkv::control {
 namespace {
@@ -23,7 +24,8 @@ using ResponseCallback = Callback<void(const Response&)>;
 
 constexpr Duration kMinBlockingTimeout = 2s;     // No failover waits for a command-line tool.
 constexpr Duration kAuthenticationTimeout = 3s;  // etcd hashes the password slowly on purpose.
-constexpr Duration kTimeoutPerByte = 1us;        // Of the request, and of the response so far.
+constexpr Duration kProbeTimeout = 3s;
+constexpr Duration kTimeoutPerByte = 1us;  // Of the request, and of the response so far.
 constexpr Duration kMinPollInterval = 250us;
 constexpr Duration kMaxPollInterval = 5ms;
 constexpr const char* kMemberListPath = "/v3/cluster/member/list";
@@ -38,6 +40,22 @@ bool IsTokenNeeded(const absl::Status& status) {
   return std::ranges::any_of(kMessages, [&](const char* message) {
     return status.message().find(message) != absl::string_view::npos;
   });
+}
+
+// Returns the earliest expiry time of the certificates that the server of `handle` has presented.
+std::optional<int64_t> FindCertificateExpiryTime(CURL* handle) {
+  constexpr std::string_view kFieldName = "Expire date:";
+  curl_certinfo* chain = nullptr;
+  curl_easy_getinfo(handle, CURLINFO_CERTINFO, &chain);
+  std::optional<int64_t> expiry_time;
+  for (int index = 0; chain != nullptr && index < chain->num_of_certs; ++index) {
+    for (const curl_slist* field = chain->certinfo[index]; field != nullptr; field = field->next) {
+      if (!std::string_view(field->data).starts_with(kFieldName)) continue;
+      const int64_t time = curl_getdate(field->data + kFieldName.size(), nullptr);
+      if (time >= 0) expiry_time = std::min(time, expiry_time.value_or(time));
+    }
+  }
+  return expiry_time;
 }
 
 // Calls in progress, which advance when Poll() is called.
@@ -64,6 +82,25 @@ class EtcdClient {
     StartTransfer(call, now);
   }
 
+  // Adds the failed endpoints and the certificates to `topology`. Affects no other call.
+  void ProbeEndpoints(EtcdTopology topology, Callback<void(absl::StatusOr<EtcdTopology>)> on_done,
+                      Instant now) {
+    if (!access_.certificate_file.empty()) {
+      const auto context = tls::Context::Create(
+          tls::Side::kClient, {access_.ca_file, access_.certificate_file, access_.key_file});
+      if (context.ok())
+        topology.certificate_expiry_times[access_.certificate_file] = (*context)->GetExpiryTime();
+    }
+    const auto probe =
+        std::make_shared<Probe>(Probe{std::move(topology), endpoints_.size(), std::move(on_done)});
+    for (size_t index = 0; index < endpoints_.size(); ++index) {
+      StartTransfer(
+          calls_.emplace_back(Call{
+              .path = kMemberListPath, .request = "{}", .endpoint_index = index, .probe = probe}),
+          now);
+    }
+  }
+
   // Transfers what it can without blocking, and completes the calls that ended or timed out.
   void Poll(Instant now) {
     int count = 0;
@@ -74,7 +111,9 @@ class EtcdClient {
       }
     }
     for (auto call = calls_.begin(); call != calls_.end();) {
-      const bool has_ended = call->code ? FinishTransfer(*call, now) : CheckTimeout(*call, now);
+      const bool has_ended = call->probe  ? PollProbe(*call, now)
+                             : call->code ? FinishTransfer(*call, now)
+                                          : CheckTimeout(*call, now);
       call = has_ended ? calls_.erase(call) : std::next(call);
     }
   }
@@ -84,11 +123,18 @@ class EtcdClient {
  private:
   enum class Stage : uint8_t { kFirstAttempt, kAuthentication, kSecondAttempt };
 
+  struct Probe {
+    EtcdTopology topology;
+    size_t pending_count = 0;
+    Callback<void(absl::StatusOr<EtcdTopology>)> on_done;
+  };
+
   struct Call {
     const char* path = nullptr;
     std::string request;
     size_t endpoint_index = 0;
-    ResponseCallback on_done;  // Null once the call has timed out.
+    ResponseCallback on_done;      // Null once the call has timed out.
+    std::shared_ptr<Probe> probe;  // Replaces `on_done` in a call of ProbeEndpoints().
     Stage stage = Stage::kFirstAttempt;
     std::string credentials;  // The request of kAuthentication.
 
@@ -117,7 +163,7 @@ class EtcdClient {
     call.code.reset();
     // Suppresses "Expect: 100-continue", which costs a large request one round trip.
     call.headers.reset(curl_slist_append(nullptr, "Expect:"));
-    if (!is_authentication && !token_.empty()) {
+    if (!is_authentication && !call.probe && !token_.empty()) {
       curl_slist_append(call.headers.get(), ("Authorization: " + token_).c_str());
     }
     const char* const path = is_authentication ? "/v3/auth/authenticate" : call.path;
@@ -135,6 +181,12 @@ class EtcdClient {
     curl_easy_setopt(handle, CURLOPT_WRITEFUNCTION, &AppendResponse);
     curl_easy_setopt(handle, CURLOPT_WRITEDATA, &call.response);
     curl_easy_setopt(handle, CURLOPT_ERRORBUFFER, call.error_text.data());
+    // Only a new connection shows the certificates.
+    for (const CURLoption option :
+         {CURLOPT_CERTINFO, CURLOPT_FRESH_CONNECT, CURLOPT_FORBID_REUSE}) {
+      curl_easy_setopt(handle, option, call.probe ? 1L : 0L);
+    }
+    curl_easy_setopt(handle, CURLOPT_SSL_SESSIONID_CACHE, call.probe ? 0L : 1L);
     if (access_.RequiresTls()) ConfigureTls(handle);
     curl_multi_add_handle(multi_.get(), handle);
   }
@@ -153,6 +205,21 @@ class EtcdClient {
     curl_easy_setopt(handle, CURLOPT_CA_CACHE_TIMEOUT, 0L);
   }
 
+  // Returns whether the probe of one endpoint has ended. Any response shows a running member.
+  bool PollProbe(Call& call, Instant now) {
+    if (!call.code && now - call.start_time < kProbeTimeout) return false;
+    curl_multi_remove_handle(multi_.get(), call.handle.get());
+    EtcdTopology& topology = call.probe->topology;
+    const std::string& endpoint = endpoints_[call.endpoint_index];
+    if (call.code != CURLE_OK) {
+      topology.failed_endpoints.push_back(endpoint);
+    } else if (const std::optional<int64_t> time = FindCertificateExpiryTime(call.handle.get())) {
+      topology.certificate_expiry_times[endpoint] = *time;
+    }
+    if (--call.probe->pending_count == 0) call.probe->on_done(std::move(topology));
+    return true;
+  }
+
   // Fails `call` if it has timed out. Returns true if its transfer is abandoned as well.
   bool CheckTimeout(Call& call, Instant now) {
     const auto byte_count = static_cast<int64_t>(call.request.size() + call.response.size());
@@ -162,7 +229,7 @@ class EtcdClient {
     if (latency <= (call.on_done ? timeout_.GetTimeout() : kMaxEtcdTimeout)) return false;
     if (call.on_done) {
       CompleteCall(call, DescribeTransferError(call));
-      const auto is_late = [](const Call& other) { return !other.on_done; };
+      const auto is_late = [](const Call& other) { return !other.on_done && !other.probe; };
       if (std::ranges::count_if(calls_, is_late) <= kMaxLateTransferCount) return false;
     }
     curl_multi_remove_handle(multi_.get(), call.handle.get());
@@ -255,7 +322,7 @@ class GatewayStore : public MetadataStore {
                 });
   }
 
-  void ReadTopology(Callback<void(absl::StatusOr<EtcdTopology>)> on_done) final {
+  void ReadTopology(Callback<void(absl::StatusOr<EtcdTopology>)> on_done) override {
     SendRequest(kMemberListPath, "{}",
                 [this, on_done = std::move(on_done)](const Response& response) mutable {
                   absl::StatusOr<EtcdTopology> topology = DecodeMemberList(response);
@@ -279,6 +346,15 @@ class EtcdStore final : public GatewayStore {
       : GatewayStore(std::move(endpoints), std::move(access), kMinEtcdTimeout),
         loop_(loop),
         timer_(loop.CreateTimer([this] { Poll(); })) {}
+
+  // The member list arrives within Poll(), which then continues for the probes.
+  void ReadTopology(Callback<void(absl::StatusOr<EtcdTopology>)> on_done) override {
+    GatewayStore::ReadTopology(
+        [this, on_done = std::move(on_done)](absl::StatusOr<EtcdTopology> topology) mutable {
+          if (!topology.ok()) return on_done(std::move(topology));
+          GetClient().ProbeEndpoints(*std::move(topology), std::move(on_done), loop_.GetTime());
+        });
+  }
 
  private:
   void SendRequest(const char* path, std::string request, ResponseCallback on_done) override {

@@ -68,4 +68,19 @@ std::string DescribeEndpointRisk(const std::vector<EtcdTopology::Voter>& voters,
       *known_hosts.begin(), fmt::join(member_hosts, ", "));
 }
 
+std::string DescribeMemberRisk(const EtcdTopology& topology, int64_t unix_time) {
+  constexpr int64_t kWarningDayCount = 14;
+  if (!topology.failed_endpoints.empty()) {
+    return fmt::format("etcd does not answer at {}; start or replace that member",
+                       fmt::join(topology.failed_endpoints, ", "));
+  }
+  for (const auto& [owner, expiry_time] : topology.certificate_expiry_times) {
+    if (expiry_time - unix_time < kWarningDayCount * 24 * 3600) {
+      return fmt::format("the etcd certificate of {} expires within {} days; renew it", owner,
+                         kWarningDayCount);
+    }
+  }
+  return "";
+}
+
 }  // namespace slotkv::control

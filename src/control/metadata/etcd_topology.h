@@ -1,6 +1,8 @@
 // Judges whether etcd survives the loss of any one machine. No I/O.
 #pragma once
 
+#include <cstdint>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -15,6 +17,9 @@ struct EtcdTopology {
   std::vector<Voter> voters;
   // Other addresses of the deployment, each HOST:PORT or a URL, such as the endpoints in use.
   std::vector<std::string> other_addresses;
+  // Only the store of a node finds these two out.
+  std::vector<std::string> failed_endpoints;                // They do not answer.
+  std::map<std::string, int64_t> certificate_expiry_times;  // Unix seconds, by endpoint or file.
 };
 
 // Returns a message that names the host whose loss ends etcd's quorum, and the remedy. Returns ""
@@ -25,5 +30,8 @@ std::string DescribeQuorumRisk(const EtcdTopology& topology);
 // hosts. Returns "" if they name none, as with a proxy or with other names.
 std::string DescribeEndpointRisk(const std::vector<EtcdTopology::Voter>& voters,
                                  const std::vector<std::string>& endpoints);
+
+// Returns a message if an endpoint has failed, or if a certificate expires within 14 days.
+std::string DescribeMemberRisk(const EtcdTopology& topology, int64_t unix_time);
 
 }  // namespace slotkv::control

@@ -26,12 +26,13 @@ void MapReplica::Initialize(MapPointer stored_map) {
   if (map_) confirmation_.AddMap(map_, /*is_descendant=*/false);
 }
 
-void MapReplica::AdoptMap(MapPointer map, std::vector<std::string> deltas) {
+void MapReplica::AdoptMap(MapPointer map, std::vector<std::string> deltas,
+                          std::optional<protocol::MapStamp> omitted_ancestor) {
   if (map_ && (map->version <= map_->version || map->cluster_id != map_->cluster_id)) return;
   auto delta = map_ ? FindDelta(deltas, GetStamp(*map_)) : deltas.end();
   const bool is_descendant = delta != deltas.end();
   if (!is_descendant) {
-    if (map_ && !ExtendsMap(*map, *map_)) {
+    if (map_ && omitted_ancestor != GetStamp(*map_) && !ExtendsMap(*map, *map_)) {
       SLOTKV_PROBE("control.forked_map_refused");
       return;
     }

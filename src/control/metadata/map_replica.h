@@ -25,7 +25,9 @@ class MapReplica {
   bool IsInitialized() const { return is_initialized_; }
 
   // Adopts `map` if it is newer than GetMap() and extends it. `deltas` lead to `map`, or are empty.
-  void AdoptMap(MapPointer map, std::vector<std::string> deltas);
+  // `omitted_ancestor` is an ancestor of `map` that its lineage lacks.
+  void AdoptMap(MapPointer map, std::vector<std::string> deltas,
+                std::optional<protocol::MapStamp> omitted_ancestor = std::nullopt);
 
   // Adopts the map that another node sent. Returns false if `update` has a gap or is malformed.
   // Requires: a map is known.

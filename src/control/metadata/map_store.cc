@@ -25,6 +25,8 @@ std::string EncodeHead(const SlotMap& map, const Fence& fence) {
   return head;
 }
 
+std::string EncodeStamp(protocol::MapStamp stamp) { return std::string(AsBytes(stamp)); }
+
 KeyRange GetSingleKeyRange(const std::string& key) { return {key, key + '\0'}; }
 
 absl::Status GetWriteStatus(const absl::StatusOr<TransactionResult>& result) {
@@ -38,10 +40,19 @@ MapStore::MapStore(MetadataStore& store, const std::string& cluster_name)
     : store_(store),
       prefix_(fmt::format("/{}/", cluster_name)),
       head_key_(prefix_ + "head"),
-      snapshot_key_(prefix_ + "snapshot") {}
+      snapshot_key_(prefix_ + "snapshot"),
+      challenge_key_(prefix_ + "challenge") {}
 
 std::string MapStore::GetDeltaKey(MapVersion base_version) const {
   return fmt::format("{}delta/{:016x}", prefix_, base_version);
+}
+
+std::string MapStore::GetAncestorKey(MapVersion version) const {
+  return fmt::format("{}ancestor/{:016x}", prefix_, version);
+}
+
+std::string MapStore::GetRemovalKey(NodeId node) const {
+  return fmt::format("{}removal/{:04x}", prefix_, node);
 }
 
 std::string MapStore::GetRegistrationKey(size_t node) const {
@@ -106,20 +117,57 @@ absl::StatusOr<StoredMap> MapStore::DecodeValues(std::vector<KeyValue> values,
 }
 
 void MapStore::Read(const MapPointer& known_map, ReadCallback on_done) {
-  Transaction transaction{.reads = GetAllRanges()};
-  if (known_map) {
-    transaction.reads = {GetSingleKeyRange(head_key_),
-                         {GetDeltaKey(known_map->version), GetDeltaKey(UINT64_MAX)}};
-  }
-  transaction.reads.push_back(GetRegistrationRange());
+  if (!known_map) return ReadSnapshot(nullptr, std::move(on_done));
+  Transaction transaction{.reads = {GetSingleKeyRange(head_key_),
+                                    {GetDeltaKey(known_map->version), GetDeltaKey(UINT64_MAX)},
+                                    GetRegistrationRange()}};
   store_.Execute(std::move(transaction), [this, known_map, on_done = std::move(on_done)](
                                              absl::StatusOr<TransactionResult> result) mutable {
     if (!result.ok()) return on_done(result.status());
     absl::StatusOr<StoredMap> stored = DecodeValues(std::move(result->values), known_map);
-    if (stored.ok() || !known_map) return on_done(std::move(stored));
+    if (stored.ok()) return on_done(std::move(stored));
     SLOTKV_PROBE("control.snapshot_read");
-    Read(nullptr, std::move(on_done));
+    ReadSnapshot(known_map, std::move(on_done));
   });
+}
+
+void MapStore::ReadSnapshot(const MapPointer& known_map, ReadCallback on_done) {
+  const protocol::MapStamp stamp =
+      known_map ? protocol::GetStamp(*known_map) : protocol::MapStamp{};
+  Transaction transaction{.reads = GetAllRanges()};
+  transaction.reads.push_back(GetRegistrationRange());
+  transaction.reads.push_back(GetSingleKeyRange(GetAncestorKey(stamp.version)));
+  store_.Execute(std::move(transaction), [this, stamp, on_done = std::move(on_done)](
+                                             absl::StatusOr<TransactionResult> result) mutable {
+    if (!result.ok()) return on_done(result.status());
+    std::vector<KeyValue>& values = result->values;
+    bool is_ancestor = false;
+    if (!values.empty() && values.back().key == GetAncestorKey(stamp.version)) {
+      is_ancestor = values.back().value == EncodeStamp(stamp);
+      values.pop_back();
+    }
+    absl::StatusOr<StoredMap> stored = DecodeValues(std::move(values), nullptr);
+    if (stored.ok() && is_ancestor) stored->omitted_ancestor = stamp;
+    on_done(std::move(stored));
+  });
+}
+
+void MapStore::AddHistoryRecords(const SlotMap& base, const SlotMap& next,
+                                 Transaction& transaction) const {
+  for (const auto& [node, info] : base.nodes) {
+    if (next.nodes.contains(node)) continue;
+    std::string record;
+    AppendFixed(record, next.version);
+    transaction.puts.push_back({GetRemovalKey(node), record + next.cluster_id});
+  }
+  if (base.lineage.ancestors.size() <= kMaxCompleteAncestorCount) return;
+  const MapVersion confirmed_version = GetConfirmedAncestor(next).version;
+  transaction.deletes.push_back({GetAncestorKey(0), GetAncestorKey(confirmed_version + 1)});
+  for (const protocol::MapStamp stamp : base.lineage.ancestors) {
+    if (stamp.version > confirmed_version && !IsInLineage(next, stamp)) {
+      transaction.puts.push_back({GetAncestorKey(stamp.version), EncodeStamp(stamp)});
+    }
+  }
 }
 
 void MapStore::Commit(const SlotMap& base, const SlotMap& next, std::string delta,
@@ -133,6 +181,7 @@ void MapStore::Commit(const SlotMap& base, const SlotMap& next, std::string delt
     transaction.puts = {{head_key_, EncodeHead(next, {})},
                         {GetDeltaKey(base.version), std::move(delta)}};
   }
+  AddHistoryRecords(base, next, transaction);
   for (const RegistrationRequest& request : queue_change.removed_on_success) {
     transaction.deletes.push_back(GetSingleKeyRange(GetRegistrationKey(request.node)));
   }
@@ -149,12 +198,43 @@ void MapStore::Commit(const SlotMap& base, const SlotMap& next, std::string delt
 
 // The head is never empty, so the put is never executed. etcd still checks it against its quota and
 // replicates the transaction through its log.
-void MapStore::ProbeWrites(WriteCallback on_done) {
+void MapStore::ProbeWrites(bool is_registered, WriteCallback on_done) {
+  Transaction transaction{.conditions = {{head_key_, ""}}, .puts = {{prefix_ + "probe", ""}}};
+  if (is_registered) transaction.reads = {GetSingleKeyRange(challenge_key_)};
   store_.Execute(
-      {.conditions = {{head_key_, ""}}, .puts = {{prefix_ + "probe", ""}}},
-      [on_done = std::move(on_done)](const absl::StatusOr<TransactionResult>& result) mutable {
-        on_done(result.status());
+      std::move(transaction), [this, on_done = std::move(on_done)](
+                                  const absl::StatusOr<TransactionResult>& result) mutable {
+        if (!result.ok() || result->values.empty()) return on_done(result.status());
+        ExecuteWrite({.deletes = {GetSingleKeyRange(challenge_key_)}}, std::move(on_done));
       });
+}
+
+void MapStore::CreateChallenge(uint64_t token,
+                               Callback<void(absl::StatusOr<std::string>)> on_done) {
+  store_.Execute(
+      {.conditions = {{challenge_key_, std::nullopt}},
+       .puts = {{challenge_key_, fmt::format("{:016x}", token)}},
+       .reads = {GetSingleKeyRange(challenge_key_)}},
+      [on_done = std::move(on_done)](const absl::StatusOr<TransactionResult>& result) mutable {
+        if (!result.ok()) return on_done(result.status());
+        if (result->values.empty())
+          return on_done(absl::UnavailableError("etcd lacks the challenge"));
+        on_done(result->values.front().value);
+      });
+}
+
+void MapStore::ReadRemoval(const std::string& cluster_id, NodeId node,
+                           Callback<void(absl::StatusOr<MapVersion>)> on_done) {
+  store_.Execute({.reads = {GetSingleKeyRange(GetRemovalKey(node))}},
+                 [cluster_id, on_done = std::move(on_done)](
+                     const absl::StatusOr<TransactionResult>& result) mutable {
+                   if (!result.ok()) return on_done(result.status());
+                   if (result->values.empty()) return on_done(MapVersion{0});
+                   const std::string& record = result->values.front().value;
+                   const bool is_own = record.size() == sizeof(MapVersion) + cluster_id.size() &&
+                                       record.ends_with(cluster_id);
+                   on_done(is_own ? LoadFixed<MapVersion>(record.data()) : 0);
+                 });
 }
 
 void MapStore::Replace(std::optional<std::string> expected_head, const SlotMap& map,

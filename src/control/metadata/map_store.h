@@ -33,6 +33,8 @@ struct StoredMap {
   MapPointer map;
   // The deltas from the reader's map to `map`. Empty if `map` came from the snapshot.
   std::vector<std::string> deltas;
+  // The reader's map, if it is an ancestor that the lineage of `map` omits.
+  std::optional<protocol::MapStamp> omitted_ancestor;
   Fence fence;
   RegistrationBatch registrations;
 };
@@ -61,8 +63,15 @@ class MapStore {
   void Commit(const protocol::SlotMap& base, const protocol::SlotMap& next, std::string delta,
               const RegistrationQueueChange& queue_change, CommitCallback on_done);
 
-  // Succeeds if the store accepts writes. Changes no key.
-  void ProbeWrites(WriteCallback on_done);
+  // Succeeds if the store accepts writes. If `is_registered`, it also deletes the challenge.
+  void ProbeWrites(bool is_registered, WriteCallback on_done);
+  // Stores `token` as the *challenge*, unless there is one, and passes the stored one to `on_done`.
+  // A challenge that lasts shows that no registered process reaches the store.
+  void CreateChallenge(uint64_t token, Callback<void(absl::StatusOr<std::string>)> on_done);
+
+  // Passes the version of the last map of `cluster_id` that removed `node` to `on_done`, or zero.
+  void ReadRemoval(const std::string& cluster_id, NodeId node,
+                   Callback<void(absl::StatusOr<MapVersion>)> on_done);
 
   // Replaces the contents that had `expected_head` by `map` and `fence`.
   void Replace(std::optional<std::string> expected_head, const protocol::SlotMap& map,
@@ -78,7 +87,13 @@ class MapStore {
 
  private:
   std::string GetDeltaKey(MapVersion base_version) const;
+  std::string GetAncestorKey(MapVersion version) const;
+  std::string GetRemovalKey(NodeId node) const;
   std::string GetRegistrationKey(size_t node) const;
+  void ReadSnapshot(const MapPointer& known_map, ReadCallback on_done);
+  // Adds what `next` no longer tells about `base`: its removed nodes and its omitted ancestors.
+  void AddHistoryRecords(const protocol::SlotMap& base, const protocol::SlotMap& next,
+                         Transaction& transaction) const;
   KeyRange GetRegistrationRange() const;
   std::vector<KeyRange> GetAllRanges() const;
   // Removes the keys of the registration queue from `values`, and decodes them.
@@ -91,6 +106,7 @@ class MapStore {
   std::string prefix_;
   std::string head_key_;
   std::string snapshot_key_;
+  std::string challenge_key_;
 };
 
 }  // namespace slotkv::control

@@ -22,6 +22,10 @@ constexpr Duration kTopologyInterval = 30s;
 constexpr Duration kMinConflictBackoff = 4ms;
 constexpr Duration kMaxConflictBackoff = 1s;
 constexpr int kMaxUpdateAttemptCount = 12;
+// In this time, a process that has not registered, and so answers no probe, reads etcd many times.
+constexpr Duration kContributionTimeout = 3s;
+// Polls are up to 1.5 intervals apart, so this covers two of them, and a slow etcd.
+constexpr int kChallengePollIntervalCount = 5;
 
 NodeSet GetActiveAndPendingVoters(const SlotMap& map) {
   NodeSet nodes;
@@ -84,15 +88,18 @@ void MetadataClient::PollStore() {
 }
 
 void MetadataClient::CheckTopology() {
+  next_topology_time_ = Instant::max();
   metadata_store_.ReadTopology([this](absl::StatusOr<EtcdTopology> topology) {
+    next_topology_time_ = loop_.GetTime() + (topology.ok() ? kTopologyInterval : 0s);
     if (!topology.ok()) return;
-    next_topology_time_ = loop_.GetTime() + kTopologyInterval;
     const std::vector<std::string> endpoints = topology->other_addresses;
     for (const auto& [node, info] : replica_.GetMap()->nodes) {
       topology->other_addresses.push_back(info.peer_address);
     }
     std::string risk = DescribeQuorumRisk(*topology);
     if (risk.empty()) risk = DescribeEndpointRisk(topology->voters, endpoints);
+    if (risk.empty())
+      risk = DescribeMemberRisk(*topology, static_cast<int64_t>(loop_.GetUnixTimeMs() / 1000));
     if (!risk.empty() && risk != quorum_risk_) spdlog::warn("node {}: {}", node_, risk);
     quorum_risk_ = std::move(risk);
   });
@@ -106,6 +113,7 @@ void MetadataClient::SetState(MetadataState state, const absl::Status& status) {
   if (state == state_) return;
   if (state_ == MetadataState::kAvailable) outage_start_time_ = loop_.GetTime();
   is_fence_fresh_ = false;
+  challenge_.clear();
   state_ = state;
   if (status.ok()) {
     spdlog::info("node {}: etcd is available", node_);
@@ -126,10 +134,21 @@ void MetadataClient::RecordWriteResult(const absl::Status& status) {
 }
 
 void MetadataClient::ProbeWrites(StatusCallback on_done) {
-  store_.ProbeWrites([this, on_done = std::move(on_done)](const absl::Status& status) mutable {
-    RecordWriteResult(status);
-    on_done(status);
-  });
+  store_.ProbeWrites(/*is_registered=*/is_polling_,
+                     [this, on_done = std::move(on_done)](const absl::Status& status) mutable {
+                       RecordWriteResult(status);
+                       on_done(status);
+                     });
+}
+
+void MetadataClient::CheckClusterStopped(Callback<void(bool)> on_done) {
+  store_.CreateChallenge(
+      loop_.GetRandom(), [this, start_time = loop_.GetTime(), on_done = std::move(on_done)](
+                             const absl::StatusOr<std::string>& challenge) mutable {
+        if (!challenge.ok() || *challenge != challenge_) challenge_time_ = loop_.GetTime();
+        challenge_ = challenge.value_or("");
+        on_done(start_time - challenge_time_ >= kChallengePollIntervalCount * GetPollInterval());
+      });
 }
 
 void MetadataClient::RefreshMap(StatusCallback on_done) {
@@ -168,7 +187,8 @@ absl::Status MetadataClient::HandleStoredMap(const MapPointer& known_map, Stored
   } else if (!status.ok()) {
     on_fatal_error_(status);
   } else if (!stored.map || !stored.fence.contributors.empty() ||
-             (known_map && stored.deltas.empty() && !ExtendsMap(*stored.map, *known_map))) {
+             (known_map && stored.deltas.empty() && !stored.omitted_ancestor &&
+              !ExtendsMap(*stored.map, *known_map))) {
     status = absl::FailedPreconditionError(
         "etcd has lost data or was rolled back; run `slotkv cluster restore-metadata`");
     SetState(MetadataState::kStale, status);
@@ -179,7 +199,7 @@ absl::Status MetadataClient::HandleStoredMap(const MapPointer& known_map, Stored
     }
     registrations_ = std::move(stored.registrations);
     registrations_stamp_ = protocol::GetStamp(*stored.map);
-    replica_.AdoptMap(std::move(stored.map), std::move(stored.deltas));
+    replica_.AdoptMap(std::move(stored.map), std::move(stored.deltas), stored.omitted_ancestor);
   }
   return status;
 }
@@ -299,8 +319,7 @@ void MetadataClient::FinishUpdateAttempt(const absl::Status& status) {
   on_done(is_retryable ? absl::UnavailableError(status.message()) : status);
 }
 
-void MetadataClient::RestoreMetadata(bool is_forced,
-                                     Callback<void(absl::StatusOr<std::vector<NodeId>>)> on_done) {
+void MetadataClient::RestoreMetadata(bool is_forced, RestoreCallback on_done) {
   store_.Read(nullptr, [this, is_forced,
                         on_done = std::move(on_done)](absl::StatusOr<StoredMap> stored) mutable {
     if (!stored.ok()) return on_done(stored.status());
@@ -322,8 +341,8 @@ void MetadataClient::RestoreMetadata(bool is_forced,
         HasQuorum(map, contributors, protocol::MakeNodeSet(stored->fence.restarted_nodes));
     NodeSet awaited_nodes = GetActiveAndPendingVoters(map);
     if (!has_quorum) awaited_nodes |= GetQuorumNodes(map);
-    if (const std::vector<NodeId> nodes = protocol::ListNodes(awaited_nodes & ~contributors);
-        !is_forced && !nodes.empty()) {
+    const std::vector<NodeId> nodes = protocol::ListNodes(awaited_nodes & ~contributors);
+    if (!is_forced && !nodes.empty()) {
       return on_done(absl::UnavailableError(fmt::format(
           "nodes {} have not stored their slot maps in etcd; start them, or force the restore, "
           "which loses acknowledged writes if only they know the latest configuration of a slot",
@@ -333,15 +352,46 @@ void MetadataClient::RestoreMetadata(bool is_forced,
       OverrideQuorum(map, contributors);
       map.catalog.ConfirmBatch(map.version);  // Only the missing nodes may know that it was.
     }
-    store_.Replace(
-        stored->head, map, {},
-        [this, nodes = stored->fence.contributors,
-         on_done = std::move(on_done)](absl::Status status) mutable {
-          if (!status.ok()) return on_done(absl::UnavailableError(status.message()));
-          SLOTKV_PROBE("control.metadata_restored");
-          RefreshMap([nodes, on_done = std::move(on_done)](auto) mutable { on_done(nodes); });
-        });
+    if (nodes.empty()) return CommitRestoredMap(*stored, map, std::move(on_done));
+    AwaitContributions(*std::move(stored), std::move(map), std::move(on_done));
   });
+}
+
+// A contribution changes the head, so that the commit fails and the request is repeated.
+void MetadataClient::AwaitContributions(StoredMap stored, SlotMap map, RestoreCallback on_done) {
+  if (std::exchange(is_awaiting_contributions_, true)) {
+    return on_done(absl::UnavailableError("another forced restore is in progress"));
+  }
+  std::vector<NodeId> absent_nodes;
+  for (const auto& [node, info] : map.nodes) {
+    if (std::ranges::count(stored.fence.contributors, node) == 0) absent_nodes.push_back(node);
+  }
+  auto finish_restore = [this, stored = std::move(stored), map, on_done = std::move(on_done)](
+                            const std::set<NodeId>& running_nodes) mutable {
+    is_awaiting_contributions_ = false;
+    if (running_nodes.empty()) return CommitRestoredMap(stored, map, std::move(on_done));
+    on_done(absl::UnavailableError(fmt::format(
+        "nodes {} are running, but have not stored their slot maps in etcd; let them reach etcd, "
+        "or stop them to discard their maps",
+        fmt::join(running_nodes, ", "))));
+  };
+  restore_timer_ = loop_.CreateTimer([this, map = std::move(map), absent_nodes,
+                                      finish_restore = std::move(finish_restore)]() mutable {
+    probe_.ProbeNodes(map, absent_nodes, std::move(finish_restore));
+  });
+  restore_timer_->Start(kContributionTimeout);
+}
+
+void MetadataClient::CommitRestoredMap(const StoredMap& stored, const SlotMap& map,
+                                       RestoreCallback on_done) {
+  store_.Replace(
+      stored.head, map, {},
+      [this, nodes = stored.fence.contributors,
+       on_done = std::move(on_done)](absl::Status status) mutable {
+        if (!status.ok()) return on_done(absl::UnavailableError(status.message()));
+        SLOTKV_PROBE("control.metadata_restored");
+        RefreshMap([nodes, on_done = std::move(on_done)](auto) mutable { on_done(nodes); });
+      });
 }
 
 }  // namespace slotkv::control

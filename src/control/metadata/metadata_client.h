@@ -6,6 +6,7 @@
 #pragma once
 
 #include "control/agent.h"
+#include "control/membership/process_probe.h"
 #include "control/metadata/map_replica.h"
 #include "control/metadata/map_store.h"
 
@@ -26,6 +27,7 @@ Duration DrawConflictBackoff(io::EventLoop& loop, int conflict_count, Duration m
 class MetadataClient {
  public:
   using StatusCallback = Callback<void(absl::Status)>;
+  using RestoreCallback = Callback<void(absl::StatusOr<std::vector<NodeId>>)>;
   // Changes a copy of the latest map, whose version has been incremented.
   using MapChange = Callback<absl::Status(protocol::SlotMap&)>;
 
@@ -46,7 +48,7 @@ class MetadataClient {
   // Returns for how long the state has not been kAvailable.
   Duration GetOutageDuration() const;
   // Returns DescribeQuorumRisk() for the latest member list and the addresses of the nodes, or
-  // else DescribeEndpointRisk().
+  // else DescribeEndpointRisk() or DescribeMemberRisk().
   const std::string& GetQuorumRisk() const { return quorum_risk_; }
 
   // Reads etcd into the replica. Succeeds if the state is then kAvailable.
@@ -66,8 +68,17 @@ class MetadataClient {
   void UpdateMap(MapChange change, StatusCallback on_done);
 
   // Removes the fence. Unless `is_forced`, it fails until the node of every voter, and a quorum,
-  // have contributed their maps. Passes the contributors to `on_done`: none without a fence.
-  void RestoreMetadata(bool is_forced, Callback<void(absl::StatusOr<std::vector<NodeId>>)> on_done);
+  // have contributed their maps, and otherwise until every running node has. Passes the
+  // contributors to `on_done`: none without a fence.
+  void RestoreMetadata(bool is_forced, RestoreCallback on_done);
+
+  // Tells `on_done` whether an unbroken series of calls has lasted for so long that any registered
+  // process would have shown itself in etcd.
+  void CheckClusterStopped(Callback<void(bool)> on_done);
+  // See MapStore::ReadRemoval(). Requires: the replica has a map.
+  void ReadOwnRemoval(Callback<void(absl::StatusOr<MapVersion>)> on_done) {
+    store_.ReadRemoval(replica_.GetMap()->cluster_id, node_, std::move(on_done));
+  }
 
  private:
   struct Update {
@@ -89,6 +100,10 @@ class MetadataClient {
                  StatusCallback on_done);
   absl::Status HandleStoredMap(const MapPointer& known_map, StoredMap stored);
   void FenceStore(const MapPointer& known_map, StoredMap stored);
+  // Waits for further contributions to `stored`, and then fails if another node of `map` runs.
+  void AwaitContributions(StoredMap stored, protocol::SlotMap map, RestoreCallback on_done);
+  void CommitRestoredMap(const StoredMap& stored, const protocol::SlotMap& map,
+                         RestoreCallback on_done);
   void StartUpdateAttempt();
   void FinishUpdateAttempt(const absl::Status& status);
 
@@ -114,6 +129,11 @@ class MetadataClient {
   std::unique_ptr<io::Timer> poll_timer_;
   std::deque<Update> updates_;  // The first one is in progress.
   std::unique_ptr<io::Timer> update_timer_;
+  std::string challenge_;   // The last one that CheckClusterStopped() has read.
+  Instant challenge_time_;  // Since when it has read that one without a failure.
+  bool is_awaiting_contributions_ = false;
+  std::unique_ptr<io::Timer> restore_timer_;
+  ProcessProbe probe_{loop_};
 };
 
 }  // namespace slotkv::control

@@ -206,7 +206,7 @@ TEST(EtcdRollbackTest, RegistrationInARolledBackEtcdIsReportedAsLost) {
   cluster.StartNode(2);
   cluster.world.RunFor(2s);
   for (const NodeId node : {0, 1}) cluster.GetProcess(node).process->Resume();
-  cluster.world.RunFor(5s);
+  cluster.world.RunFor(3s);
   ASSERT_TRUE(cluster.ExecuteAdmin(0, {{"command", "restore-metadata"}}).ok());
   cluster.world.RunFor(3s);
   EXPECT_TRUE(IsRegistrationLost(cluster.GetProcess(2).fatal_error));
@@ -231,7 +231,7 @@ TEST(EtcdRollbackTest, RevertWithoutAGapAndAnOldDiskForkNothing) {
     EXPECT_FALSE(cluster.IsMapConfirmed(0));
 
     cluster.StartNode(2);
-    cluster.world.RunFor(5s);
+    cluster.world.RunFor(3s);
     ASSERT_TRUE(cluster.ExecuteAdmin(0, {{"command", "restore-metadata"}}).ok());
     cluster.world.RunFor(1s);
     EXPECT_TRUE(cluster.WaitUntilSettled()) << "seed " << seed;
@@ -623,7 +623,7 @@ TEST_F(PendingRecoveryTest, ContinuesAfterARestartOfEtcd) {
 TEST(EtcdRollbackTest, BackupOfARestoredMapConfirmsNothing) {
   BackupCluster cluster(5);
   cluster.etcd.SetContents({});
-  cluster.world.RunFor(5s);
+  cluster.world.RunFor(3s);
   cluster.CutOff({0, 1});
   ASSERT_EQ(cluster.ExecuteAdmin(3, {{"command", "restore-metadata"}}).status(), absl::OkStatus());
   cluster.TakeBackupNow();
@@ -636,7 +636,7 @@ TEST(EtcdRollbackTest, BackupOfARestoredMapConfirmsNothing) {
 TEST(EtcdRollbackTest, MinorityDoesNotPublishARestoredMap) {
   BackupCluster cluster(5);
   cluster.etcd.SetContents({});
-  cluster.world.RunFor(5s);
+  cluster.world.RunFor(3s);
   cluster.CutOff({0, 1, 2});
   ASSERT_EQ(cluster.ExecuteAdmin(3, {{"command", "restore-metadata"}}).status(), absl::OkStatus());
   cluster.TakeBackupNow();
@@ -667,10 +667,97 @@ TEST(EtcdRollbackTest, ForcedRestoreConfirmsTheMapOfAMajority) {
   BackupCluster cluster(5);
   cluster.KillDuringOutage({3, 4});
   cluster.etcd.SetContents({});
-  cluster.world.RunFor(5s);
+  cluster.world.RunFor(3s);
   ASSERT_EQ(cluster.ExecuteAdmin(0, {{"command", "restore-metadata"}, {"force", true}}).status(),
             absl::OkStatus());
   EXPECT_TRUE(cluster.WaitForReconfiguration());
+}
+
+// Node 0 has missed a failover, and is the first to find etcd empty.
+class StaleSeedTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    cluster_.KillNode(0);
+    ASSERT_TRUE(cluster_.WaitForFailover(0, 5s));
+    newest_map_ = cluster_.ReadMap();
+    for (const NodeId node : {1, 2}) cluster_.etcd.Partition(cluster_.GetMachine(node));
+    cluster_.etcd.SetContents({});
+  }
+
+  absl::Status ForceRestore() {
+    return cluster_.ExecuteAdmin(0, {{"command", "restore-metadata"}, {"force", true}}).status();
+  }
+
+  void ExpectRestoreOfNewestMap() {
+    ASSERT_TRUE(cluster_.WaitForMap([&](auto&) { return ForceRestore().ok(); }, 20s));
+    EXPECT_TRUE(CoversEpochs(cluster_.ReadMap(), newest_map_));
+    EXPECT_TRUE(cluster_.WaitUntilSettled());
+  }
+
+  BackupCluster cluster_{3};
+  SlotMap newest_map_;
+};
+
+TEST_F(StaleSeedTest, ForcedRestoreWaitsForRunningNodesThatDoNotReachEtcd) {
+  cluster_.StartNode(0);
+  cluster_.world.RunFor(10s);
+  ASSERT_THAT(ForceRestore().ToString(), testing::HasSubstr("nodes 1, 2 are running"));
+  cluster_.etcd.HealAll();
+  ExpectRestoreOfNewestMap();
+}
+
+TEST_F(StaleSeedTest, ForcedRestoreWaitsForNodesThatStartWithTheSeed) {
+  for (const NodeId node : {1, 2}) cluster_.KillNode(node);
+  cluster_.etcd.HealAll();
+  cluster_.StartNode(0);
+  cluster_.world.RunFor(100ms);
+  cluster_.world.Schedule(1s, [this] {
+    for (const NodeId node : {1, 2}) cluster_.StartNode(node);
+  });
+  ExpectRestoreOfNewestMap();
+}
+
+// Nodes 3 and 4 are down, and node 1 restarts repeatedly, so no map is confirmed.
+class LongLineageTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    for (const NodeId node : {1, 3, 4}) cluster_.KillNode(node);
+    RunCrashLoop();
+    cluster_.backup = cluster_.etcd.GetContents();
+    RunCrashLoop();
+    cluster_.KillNode(2);
+  }
+
+  void RunCrashLoop() {
+    for (size_t count = 0; count < kMaxCompleteAncestorCount; ++count) {
+      cluster_.StartNode(1);
+      cluster_.world.RunFor(50ms);
+    }
+    cluster_.world.RunFor(1s);
+  }
+
+  BackupCluster cluster_{5};
+};
+
+TEST_F(LongLineageTest, NodeReturnsWithAnOmittedAncestor) {
+  const size_t key_count = cluster_.backup.size();
+  RunCrashLoop();
+  for (const NodeId node : {2, 3, 4}) cluster_.StartNode(node);
+  EXPECT_TRUE(cluster_.WaitUntilSettled());
+  EXPECT_LT(cluster_.etcd.GetContents().size(), key_count + 64);
+}
+
+TEST_F(LongLineageTest, NodeWithTheMapOfAnotherBranchFencesEtcd) {
+  const MapVersion stored_version = cluster_.ReadMap().version;
+  cluster_.KillNode(0);
+  cluster_.KillNode(1);
+  cluster_.GetMachine(1).GetDisk().Wipe();
+  cluster_.etcd.SetContents(cluster_.backup);
+  while (cluster_.ReadMap().version < stored_version) RunCrashLoop();
+  RunCrashLoop();
+  cluster_.StartNode(2);
+  cluster_.world.RunFor(1s);
+  EXPECT_EQ(cluster_.GetProcess(2).agent->GetStatus().at("metadata"), "stale");
 }
 
 // The successor of the controller and its standbys gets the failure reports one by one.

@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <list>
+
 #include "control/membership/registrar.h"
 #include "protocol/slot_map_codec.h"
 #include "tests/unit/control/agent_cluster.h"
@@ -120,6 +122,60 @@ TEST_F(RegistrationTest, RemovedNodeStaysOutUntilItsDirectoryIsEmptied) {
   ExpectRefusal(cluster_.GetProcess(3), "node 3 was removed");
   RestartWithEmptyDisk(3);
   EXPECT_TRUE(cluster_.WaitUntilSettled());
+}
+
+TEST_F(RegistrationTest, RemovedNodeStaysOutAfterItsIdIsReused) {
+  cluster_.StartNode(3);
+  ASSERT_TRUE(cluster_.WaitUntilSettled());
+  ASSERT_TRUE(cluster_.ExecuteAdmin(0, {{"command", "remove-node"}, {"node", 3}}).ok());
+  cluster_.KillNode(3);
+  std::optional<AgentProcess> successor;
+  const auto start_successor = [&] {
+    return WaitUntilLive(successor.emplace(new_machine_, cluster_.etcd, 3, 5min), 1s);
+  };
+  ASSERT_TRUE(start_successor());
+  world_.RunFor(1s);
+  const simulation::DiskSnapshot old_disk = new_machine_.GetDisk().TakeSnapshot();
+  ASSERT_TRUE(start_successor());
+  successor.reset();
+  world_.RunFor(5s);
+  cluster_.StartNode(3);
+  ExpectRefusal(cluster_.GetProcess(3), "node 3 was removed");
+
+  new_machine_.GetDisk().Restore(old_disk);
+  EXPECT_TRUE(start_successor());
+}
+
+// No process has the address or the data directory of its predecessor.
+TEST_F(RegistrationTest, AllNodesReturnOnNewAddressesWithOlderDirectories) {
+  std::vector<simulation::Machine*> machines;
+  for (const NodeId node : {0, 1, 2}) {
+    machines.push_back(&world_.AddMachine(fmt::format("pod{}", node)));
+    machines.back()->GetDisk().Restore(cluster_.GetMachine(node).GetDisk().TakeSnapshot());
+    cluster_.StartNode(node);
+  }
+  ASSERT_TRUE(cluster_.WaitUntilSettled());
+  std::list<AgentProcess> processes;
+  for (const NodeId node : {0, 1, 2}) cluster_.KillNode(node);
+  for (const NodeId node : {0, 1, 2}) {
+    processes.emplace_back(*machines[node], cluster_.etcd, node, 5min);
+  }
+  for (const AgentProcess& process : processes) EXPECT_TRUE(WaitUntilLive(process, 10s));
+}
+
+TEST_F(RegistrationTest, IsolatedCopyOfAnOlderDirectoryWaitsWhileTheClusterRuns) {
+  new_machine_.GetDisk().Restore(cluster_.GetMachine(1).GetDisk().TakeSnapshot());
+  cluster_.StartNode(1);
+  ASSERT_TRUE(cluster_.WaitUntilSettled());
+  world_.GetNetwork().Isolate(new_machine_);
+  const AgentProcess duplicate(new_machine_, cluster_.etcd, 1, 5min);
+  for (int outage_count = 0; outage_count < 20; ++outage_count) {
+    world_.RunFor(10s + outage_count * 100ms);
+    cluster_.etcd.GetConditions().is_available = false;
+    world_.RunFor(10s);
+    cluster_.etcd.GetConditions().is_available = true;
+  }
+  EXPECT_TRUE(cluster_.ReadMap().IsLive(cluster_.GetProcess(1).self));
 }
 
 TEST_F(RegistrationTest, RequestAppliesOnceAndOnlyToItsCluster) {

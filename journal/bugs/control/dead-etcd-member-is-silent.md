@@ -1,0 +1,12 @@
+# A dead member of etcd, or its expiring certificate, raised no warning
+
+**Found by** a review of the operator's tools. `wait-healthy` also omitted the warning of `status` about the rack rule.
+
+**Cause.** Nodes read only etcd's member list, which names dead members too. Only the certificates for clients and peers had a metric.
+
+**Fix.** With each member list, every 30 s, a node connects to each configured endpoint. An endpoint that does not answer within 3 s is a risk, and so is a certificate of a member or of the node that expires within 14 days. `status` and `SlotkvEtcdNotRedundant` report it.
+`wait-healthy` prints the warnings of `status`. It still exits with 0, since the slots serve and waiting cures none of them.
+
+**Cost.** One connection per node and endpoint every 30 s.
+
+**Tests.** `test_dead_member_is_reported` and `test_expiring_certificate_is_reported`.
