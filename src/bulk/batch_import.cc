@@ -1,11 +1,13 @@
 #include "bulk/batch_import.h"
 
 #include <algorithm>
-#include <deque>
+#include <functional>
 
 #include "base/checksum.h"
 #include "base/throw_error.h"
 #include "bulk/import_target.h"
+#include "bulk/job.h"
+#include "bulk/row_comparison.h"
 #include "client/table/table_format.h"
 
 namespace slotkv::bulk {
@@ -14,125 +16,132 @@ namespace {
 // Only its sent rows can show that an input differs from that of an interrupted run.
 class InputMismatch : public std::exception {};
 
-// A repetition of a finished import is recognized by this much of its input, which is buffered.
-constexpr size_t kIdentifyingBytes = 16 * kMiB;
-
 class BatchSource final : public RowSource {
  public:
   BatchSource(const BatchReader& reader, const TableSchema& schema)
       : reader_(reader),
         row_bytes_(schema.GetRowBytes()),
-        id_word_count_(schema.GetIdWordCount()),
-        identifying_row_count_(kIdentifyingBytes / (row_bytes_ + schema.id_bytes)) {
-    BufferBatch();
+        identifying_row_count_(kIdentifyingBytes / (row_bytes_ + schema.id_bytes)),
+        buffer_{.id_word_count = schema.GetIdWordCount()} {
+    BufferRows(1);
   }
 
   // Requires: no row has been read.
   std::string DescribeFirstId() const {
-    return is_at_end_ ? "no rows"
-                      : "the first ID " + protocol::FormatRowId(batches_.front().GetIds(0));
+    return buffered_count_ == 0 ? "no rows"
+                                : "the first ID " + protocol::FormatRowId(buffer_.GetIds(0));
   }
 
-  // Reads ahead until GetContentsId() is final. Requires: no row has been read.
-  void BufferIdentifyingRows() {
-    while (!is_at_end_ && buffered_count_ <= identifying_row_count_) BufferBatch();
+  protocol::InputIdentity GetIdentity() const override {
+    const bool is_complete = is_at_end_ || buffered_count_ >= identifying_row_count_;
+    return {contents_id_, is_complete ? 0 : buffered_count_};
   }
-  bool IsAtEnd() const { return is_at_end_; }
-  uint64_t GetBufferedCount() const { return buffered_count_; }
-  // Requires: IsAtEnd(), and no row has been read.
-  bool IsInputStored(const Table& table) const {
-    RowComparison comparison;
-    for (const Rows& rows : batches_) comparison.CompareRows(table, rows);
-    return comparison.AreRowsStored();
+
+  bool HasIdentity(const protocol::InputIdentity& identity) override {
+    const uint64_t row_count = identity.prefix_row_count;
+    BufferRows(row_count == 0 ? identifying_row_count_
+                              : std::min(row_count, identifying_row_count_));
+    if (row_count == 0) return identity == GetIdentity();
+    return row_count <= buffered_count_ &&
+           ExtendChecksum(0, CopyRows(0, row_count)) == identity.contents_id;
   }
-  // Like IsInputStored(), for an input of any size. No row can be read afterwards.
-  bool ReadAndCompareInput(const Table& table) {
-    RowComparison comparison;
+
+  std::optional<uint64_t> CountRows() override {
+    BufferRows(identifying_row_count_ + 1);
+    return is_at_end_ ? std::optional(buffered_count_) : std::nullopt;
+  }
+
+  bool IsInputAbsent(const Table& table) override {
+    BufferRows(identifying_row_count_);
+    return AreRowsAbsent(table, std::bind_front(&BatchSource::CopyChunk, this), buffered_count_);
+  }
+
+  bool IsInputStored(const Table& table) override {
+    if (CountRows()) {
+      return AreRowsStored(table, std::bind_front(&BatchSource::CopyChunk, this), buffered_count_,
+                           buffered_count_);
+    }
+    RowComparison comparison(table);
     while (comparison.CanMatch()) {
-      const Rows rows = ReadRows(0, kMiB / row_bytes_ + 1);
+      const Rows rows = ReadRows(read_count_, GetChunkSize());
       if (rows.ids.empty()) break;
-      comparison.CompareRows(table, rows);
+      comparison.CompareRows(rows);
     }
     return comparison.AreRowsStored();
   }
 
-  uint64_t GetContentsId() const override { return contents_id_; }
-
   // Makes PrepareResumption() throw unless `table` has the written rows.
-  void RequireStoredRows(Table table) { compared_table_.emplace(std::move(table)); }
+  void RequireStoredRows(Table table) { comparison_.emplace(std::move(table)); }
 
   bool PrepareResumption(const WriteCheckpoint::State& state) override {
     uint64_t checksum = 0;
-    RowComparison comparison;
-    for (uint64_t row = 0; row < state.written_position;) {
+    while (read_count_ < state.written_position) {
       const Rows rows =
-          ReadRows(row, std::min(kMiB / row_bytes_ + 1, state.written_position - row));
+          ReadRows(read_count_, std::min(GetChunkSize(), state.written_position - read_count_));
       if (rows.ids.empty()) throw InputMismatch();
       checksum = ExtendChecksum(checksum, rows);
-      row += rows.GetRowCount();
-      if (compared_table_) comparison.CompareRows(*compared_table_, rows);
+      if (comparison_) comparison_->CompareRows(rows);
     }
-    repeated_rows_ =
-        ReadRows(state.written_position, state.GetReservedPosition() - state.written_position);
-    if (ExtendChecksum(checksum, repeated_rows_) != state.input_checksum) {
-      throw InputMismatch();
-    }
-    if (!comparison.AreRowsStored()) ThrowAmbiguousRepetition(kOtherImportCause);
+    BufferRows(state.GetReservedPosition());
+    const Rows repeated_rows = CopyRows(read_count_, state.GetReservedPosition());
+    if (ExtendChecksum(checksum, repeated_rows) != state.input_checksum) throw InputMismatch();
+    if (!comparison_) return true;
+    comparison_->AcceptReplacements(repeated_rows);
+    if (!comparison_->AreRowsStored()) ThrowAmbiguousRepetition(kOtherImportCause);
     return true;
   }
 
   Rows ReadRows(uint64_t /*first_row*/, size_t max_count) override {
-    Rows rows = std::exchange(repeated_rows_, {});
-    rows.id_word_count = id_word_count_;
-    while (rows.GetRowCount() < max_count) {
-      if (batches_.empty() && !is_at_end_) BufferBatch();
-      if (batches_.empty()) break;
-      const Rows& batch = batches_.front();
-      const size_t count =
-          std::min(max_count - rows.GetRowCount(), batch.GetRowCount() - read_count_);
-      AppendRows(batch, read_count_, count, rows);
-      read_count_ += count;
-      if (read_count_ < batch.GetRowCount()) continue;
-      batches_.pop_front();
-      read_count_ = 0;
-    }
+    BufferRows(read_count_ + max_count);
+    Rows rows = CopyRows(read_count_, read_count_ + max_count);
+    read_count_ += rows.GetRowCount();
     return rows;
   }
 
  private:
-  void AppendRows(const Rows& batch, size_t first_row, size_t row_count, Rows& rows) const {
-    const auto ids = batch.GetIds(first_row, row_count);
-    const auto bytes =
-        std::span(batch.bytes).subspan(first_row * row_bytes_, row_count * row_bytes_);
-    rows.ids.insert(rows.ids.end(), ids.begin(), ids.end());
-    rows.bytes.insert(rows.bytes.end(), bytes.begin(), bytes.end());
+  uint64_t GetChunkSize() const { return std::min<uint64_t>(kMiB / row_bytes_ + 1, 16'384); }
+
+  // Returns the buffered ones of these rows. Requires: the buffer has not discarded `first_row`.
+  Rows CopyRows(uint64_t first_row, uint64_t end_row) const {
+    const size_t index = first_row - (buffered_count_ - buffer_.GetRowCount());
+    const size_t row_count = std::min(end_row, buffered_count_) - first_row;
+    const auto ids = buffer_.GetIds(index, row_count);
+    const auto bytes = std::span(buffer_.bytes).subspan(index * row_bytes_, row_count * row_bytes_);
+    return {{ids.begin(), ids.end()}, {bytes.begin(), bytes.end()}, buffer_.id_word_count};
   }
 
-  void BufferBatch() {
-    Rows batch = reader_.read_batch();
-    is_at_end_ = batch.ids.empty();
-    if (is_at_end_) return;
-    if (buffered_count_ < identifying_row_count_) {
-      Rows rows{.id_word_count = id_word_count_};
-      AppendRows(batch, 0, std::min(batch.GetRowCount(), identifying_row_count_ - buffered_count_),
-                 rows);
-      contents_id_ = ExtendChecksum(contents_id_, rows);
+  Rows CopyChunk(uint64_t first_row, uint64_t end_row) const {
+    return CopyRows(first_row, std::min(end_row, first_row + GetChunkSize()));
+  }
+
+  // Reads batches up to `end_row`. Only a further batch discards the rows that have been read.
+  void BufferRows(uint64_t end_row) {
+    while (!is_at_end_ && buffered_count_ < end_row) {
+      const Rows batch = reader_.read_batch();
+      is_at_end_ = batch.ids.empty();
+      if (is_at_end_) return;
+      if (buffered_count_ - read_count_ < buffer_.GetRowCount()) {
+        buffer_ = CopyRows(read_count_, buffered_count_);
+      }
+      buffer_.ids.insert(buffer_.ids.end(), batch.ids.begin(), batch.ids.end());
+      buffer_.bytes.insert(buffer_.bytes.end(), batch.bytes.begin(), batch.bytes.end());
+      const uint64_t first_row =
+          std::exchange(buffered_count_, buffered_count_ + batch.GetRowCount());
+      if (first_row < identifying_row_count_) {
+        contents_id_ = ExtendChecksum(contents_id_, CopyRows(first_row, identifying_row_count_));
+      }
     }
-    buffered_count_ += batch.GetRowCount();
-    batches_.push_back(std::move(batch));
   }
 
   const BatchReader& reader_;
   const size_t row_bytes_;
-  const size_t id_word_count_;
   const uint64_t identifying_row_count_;
-  std::deque<Rows> batches_;
-  size_t read_count_ = 0;        // Of the rows of the first of `batches_`.
+  Rows buffer_;                  // The last rows that `reader_` has returned.
   uint64_t buffered_count_ = 0;  // Of all rows that `reader_` has returned.
+  uint64_t read_count_ = 0;      // Of all rows that ReadRows() has returned.
   uint64_t contents_id_ = 0;
   bool is_at_end_ = false;
-  Rows repeated_rows_;  // An import reads these in one call, before any other.
-  std::optional<Table> compared_table_;
+  std::optional<RowComparison> comparison_;
 };
 
 ImportPlan PlanImport(Client& client, ImportTarget& target, BatchSource& source,
@@ -144,38 +153,25 @@ ImportPlan PlanImport(Client& client, ImportTarget& target, BatchSource& source,
                   .earlier_input_id = input_id,
                   .should_resume = !options.should_restart};
   const protocol::TableRecord* const record = target.GetTable();
-  if (record == nullptr || options.should_restart) return plan;
-  target.CheckReplacedImport(input_id);
-  const Table table(client, client::MakeTableInfo(*record));
+  if (record == nullptr) return plan;
   const WriteCheckpoint checkpoint(client, record->id, input_id);
-  if (const auto& state = checkpoint.GetState(); state && state->GetReservedPosition() > 0) {
-    if (options.should_resume) return plan;
-    const bool is_hidden = record->state == protocol::TableState::kImporting;
-    if (is_hidden && record->definition.time_to_live_ms != 0) {
-      ThrowAmbiguousRepetition("those rows may have expired");
-    }
-    if (!is_hidden && checkpoint.IsStale()) ThrowAmbiguousRepetition(kStaleCheckpointCause);
-    plan.needs_comparison = target.MayFollowOtherImport(*state, input_id);
-    if (plan.needs_comparison) source.RequireStoredRows(table);
-  } else if (const auto contents_id = target.FindFinishedContentsId(input_id)) {
-    source.BufferIdentifyingRows();
-    if (source.GetContentsId() != *contents_id) return plan;
-    const bool is_hidden = table.GetInfo().is_importing;
-    // The receipt does not cover the rest of the input, so only the stored rows can identify it.
-    if (!source.IsAtEnd() && !is_hidden &&
-        !(options.should_resume && source.ReadAndCompareInput(table))) {
-      ThrowError(
-          "a finished import into this table began with the same {} MiB of rows, so this may be "
-          "its repetition. Pass --restart to write these batches, also over newer writes",
-          kIdentifyingBytes / kMiB);
-    }
-    if (options.should_resume && source.IsAtEnd()) {
-      plan.finished_result = {table.GetInfo(), source.GetBufferedCount()};
-    } else if (!is_hidden) {
-      if (!source.IsInputStored(table)) ThrowFinishedRepetition("rows may have changed since");
-      target.PlanRewrite(plan);
-    }
+  const std::optional<WriteCheckpoint::State>& state = checkpoint.GetState();
+  // PrepareResumption() verifies the rows that a later run has sent.
+  const auto is_own_checkpoint = [&](const protocol::InputRecord& run) {
+    return state->token == run.token || state->contents_id == run.identity.contents_id ||
+           (!run.is_finished && run.table_id == record->id && state->GetReservedPosition() > 0);
+  };
+  if (target.PlanRepetition(source, checkpoint, is_own_checkpoint, plan) || !state ||
+      state->GetReservedPosition() == 0 || options.should_restart || options.should_resume) {
+    return plan;
   }
+  const bool is_hidden = record->state == protocol::TableState::kImporting;
+  if (is_hidden && record->definition.time_to_live_ms != 0) {
+    ThrowAmbiguousRepetition("those rows may have expired");
+  }
+  if (!is_hidden && checkpoint.IsStale()) ThrowAmbiguousRepetition(kStaleCheckpointCause);
+  plan.needs_comparison = target.MayFollowOtherImport(*state, input_id);
+  if (plan.needs_comparison) source.RequireStoredRows({client, client::MakeTableInfo(*record)});
   return plan;
 }
 
@@ -186,17 +182,23 @@ ImportResult ImportBatches(Client& client, Client& row_client, const TableSchema
   ImportOptions run_options = options;
   std::string first_id;
   do {
-    ImportTarget target(client, schema, run_options);
+    std::optional<ImportTarget> target(std::in_place, client, schema, run_options);
     BatchSource source(reader, schema);
     first_id = source.DescribeFirstId();
-    const ImportPlan plan =
-        PlanImport(client, target, source, MakeJobName(options, first_id), run_options);
-    try {
-      return ExecuteImport(client, row_client, source, plan, run_options);
-    } catch (const InputMismatch&) {
-      run_options.should_restart = true;
-      run_options.start_version.reset();  // It precedes this run's own first job.
+    while (true) {
+      try {
+        const ImportPlan plan =
+            PlanImport(client, *target, source, MakeJobName(options, first_id), run_options);
+        return ExecuteImport(client, row_client, source, plan, run_options);
+      } catch (const OutdatedPlan& outdated_plan) {
+        run_options.start_version = outdated_plan.start_version;
+        target.emplace(client, schema, run_options);
+      } catch (const InputMismatch&) {
+        break;
+      }
     }
+    run_options.should_restart = true;
+    run_options.start_version.reset();  // It precedes this run's own first job.
     // In any other table, a restart would keep the rows of the interrupted run, and end its job.
   } while (options.creates_version && reader.rewind());
   ThrowError(

@@ -4,8 +4,6 @@
 #include <absl/container/flat_hash_set.h>
 #include <fmt/core.h>
 
-#include <cstring>
-#include <map>
 #include <memory>
 
 #include "base/bytes.h"
@@ -14,6 +12,7 @@
 #include "bulk/import_target.h"
 #include "bulk/job.h"
 #include "bulk/resumable_writer.h"
+#include "bulk/row_comparison.h"
 #include "client/table/table_format.h"
 
 namespace slotkv::bulk {
@@ -44,20 +43,7 @@ class DuplicateOrder {
   absl::flat_hash_map<std::pair<uint64_t, uint64_t>, uint64_t> end_rows_;
 };
 
-// Inputs with equal IDs share the key of their checkpoint. Copies the checkpoint of other contents
-// to the key of its `contents_id`, where a repetition of that import finds it.
-void PreserveReplacedCheckpoint(Client& client, const ImportPlan& plan, const Job& job) {
-  const protocol::TableRecord& table = job.GetTable();
-  if (table.state == protocol::TableState::kImporting) return;
-  std::optional<WriteCheckpoint::State> state =
-      WriteCheckpoint(client, table.id, plan.command.input_id).GetState();
-  if (!state || state->contents_id == plan.contents_id || state->GetReservedPosition() == 0) return;
-  state->token = job.GetToken();
-  WriteCheckpoint checkpoint(client, table.id, state->contents_id);
-  checkpoint.Save(*std::move(state));
-}
-
-// Returns the checkpoint of `job`, after its first save.
+// Returns the checkpoint of `job`, after its first save and the record of its input.
 WriteCheckpoint TakeOverCheckpoint(Client& client, RowSource& source, const ImportPlan& plan,
                                    const Job& job, const ImportOptions& options) {
   // An earlier run may have advanced since the plan was made.
@@ -72,12 +58,11 @@ WriteCheckpoint TakeOverCheckpoint(Client& client, RowSource& source, const Impo
     state = {};
   }
   state.token = job.GetToken();
-  state.contents_id = plan.contents_id;
-  if (!is_resumed || plan.earlier_input_id != plan.command.input_id) {
-    PreserveReplacedCheckpoint(client, plan, job);
-  }
+  state.contents_id = source.GetIdentity().contents_id;
+  if (plan.extended_record) job.RecordInput(*plan.extended_record);
   WriteCheckpoint checkpoint(client, job.GetTable().id, plan.command.input_id);
   checkpoint.Save(std::move(state));
+  job.RecordInput({.identity = source.GetIdentity()}, plan.replaced_record_tokens);
   if (earlier.GetState() && plan.earlier_input_id != plan.command.input_id) earlier.Remove();
   return checkpoint;
 }
@@ -87,14 +72,14 @@ WriteCheckpoint TakeOverCheckpoint(Client& client, RowSource& source, const Impo
 void CompareRepeatedRows(const Table& table, const Rows& rows, WriteCheckpoint& checkpoint) {
   WriteCheckpoint::State state = *checkpoint.GetState();
   if (!std::exchange(state.needs_comparison, false)) return;
-  RowComparison comparison;
-  comparison.CompareRows(table, rows);
+  RowComparison comparison(table);
+  comparison.CompareRows(rows);
   if (!comparison.AreRowsStored()) ThrowAmbiguousRepetition(kOtherImportCause);
   checkpoint.Save(std::move(state));
 }
 
 // Writes the rows from the position of `writer` on, and returns the count of all rows.
-uint64_t WriteRows(RowSource& source, const Table& table, ResumableWriter& writer,
+uint64_t WriteRows(RowSource& source, const Job& job, const Table& table, ResumableWriter& writer,
                    WriteCheckpoint& checkpoint, const ImportOptions& options) {
   const TableInfo& info = table.GetInfo();
   uint64_t checksum = checkpoint.GetState()->input_checksum;
@@ -104,6 +89,7 @@ uint64_t WriteRows(RowSource& source, const Table& table, ResumableWriter& write
   };
   const size_t row_bytes = info.schema.GetRowBytes();
   DuplicateOrder duplicate_order;
+  uint64_t recorded_row_count = source.GetIdentity().prefix_row_count;  // Zero: all.
   for (uint64_t row = writer.GetWrittenPosition();;) {
     if (options.on_progress) options.on_progress(row);
     const bool is_repeated = row < writer.GetRepeatedPosition();
@@ -112,6 +98,12 @@ uint64_t WriteRows(RowSource& source, const Table& table, ResumableWriter& write
     const auto storage = std::make_shared<Storage>(Storage{source.ReadRows(row, max_count)});
     const Rows& rows = storage->rows;
     if (rows.ids.empty()) return row;
+    // Until the identity is complete, the checkpoint has the checksum of the sent rows.
+    if (recorded_row_count != 0 && row + rows.GetRowCount() > recorded_row_count &&
+        source.GetIdentity().prefix_row_count == 0) {
+      job.RecordInput({.identity = source.GetIdentity()});
+      recorded_row_count = 0;
+    }
     if (!is_repeated) checksum = ExtendChecksum(checksum, rows);
     ResumableWriter::Batch batch{.input_checksum = checksum};
     storage->keys.resize(rows.GetRowCount());
@@ -128,39 +120,28 @@ uint64_t WriteRows(RowSource& source, const Table& table, ResumableWriter& write
   }
 }
 
-// Writes each row on the condition that it is stored, which renews its time to live. Returns the
-// count of rows, or throws if one has changed. No row changes, so it needs no job or checkpoint.
-uint64_t RewriteStoredRows(Client& client, RowSource& source, const TableInfo& table,
-                           const ImportOptions& options) {
+// Writes each row on the condition that it is stored, which renews its time to live. No row
+// changes, so it needs no checkpoint. Returns the count of rows, or nullopt if one has changed.
+std::optional<uint64_t> RewriteStoredRows(Client& row_client, RowSource& source, const Job& job,
+                                          const Table& table, const ImportOptions& options) {
   struct Storage {
     Rows rows;
     std::vector<protocol::RowKeyBuffer> keys;
-    std::vector<size_t> row_indexes;  // Of each item.
-    std::vector<bool> is_stored;      // Of each item.
   };
-  std::map<uint64_t, std::shared_ptr<Storage>> batches;  // In flight, by their end row.
-  const auto record_failures = [&](std::span<const WriteItem> items, uint64_t end_row) {
-    for (size_t index = 0; index < items.size(); ++index) {
-      const Status status = items[index].status;
-      if (status != Status::kOk && status != Status::kConditionFailed) ThrowWriteFailure(status);
-      batches.at(end_row)->is_stored[index] = status == Status::kOk;
+  bool has_failed_condition = false;
+  const auto record_failures = [&](std::span<const WriteItem> items, uint64_t /*end_row*/) {
+    for (const WriteItem& item : items) {
+      if (item.status == Status::kOk) continue;
+      if (item.status != Status::kConditionFailed) ThrowWriteFailure(item.status);
+      has_failed_condition = true;
     }
   };
-  WritePipeline pipeline(client, {.max_rate = options.max_rate, .has_row_keys = true}, 0,
+  WritePipeline pipeline(row_client, {options.max_rate, job.GetToken(), /*has_row_keys=*/true}, 0,
                          record_failures);
-  RowComparison comparison;
-  const auto compare_finished_batches = [&] {
-    while (!batches.empty() && batches.begin()->first <= pipeline.GetWrittenPosition()) {
-      const Storage& batch = *batches.begin()->second;
-      for (size_t index = 0; index < batch.is_stored.size(); ++index) {
-        comparison.AddResult(batch.rows.GetIds(batch.row_indexes[index]), batch.is_stored[index]);
-      }
-      batches.erase(batches.begin());
-    }
-  };
-  const size_t row_bytes = table.schema.GetRowBytes();
+  const TableInfo& info = table.GetInfo();
+  const size_t row_bytes = info.schema.GetRowBytes();
   uint64_t row = 0;
-  while (comparison.CanMatch()) {
+  while (true) {
     if (options.on_progress) options.on_progress(row);
     // An item has its row twice: as the value and as the expected value.
     const auto storage =
@@ -173,26 +154,22 @@ uint64_t RewriteStoredRows(Client& client, RowSource& source, const TableInfo& t
     absl::flat_hash_set<std::string_view> later_keys;
     for (size_t index = row_count; index-- > 0;) {
       const std::string_view key =
-          protocol::EncodeRowKey(table.table_id, storage->rows.GetIds(index), storage->keys[index]);
+          protocol::EncodeRowKey(info.table_id, storage->rows.GetIds(index), storage->keys[index]);
       if (!later_keys.insert(key).second) continue;
-      storage->row_indexes.push_back(index);
       const std::string_view value(&storage->rows.bytes[index * row_bytes], row_bytes);
       items.push_back({.key = key,
                        .value = value,
                        .condition = Condition::kIfEqual,
-                       .time_to_live = table.schema.time_to_live,
+                       .time_to_live = info.schema.time_to_live,
                        .expected_value = value});
     }
-    storage->is_stored.resize(items.size(), true);
     row += row_count;
-    batches[row] = storage;
     pipeline.WaitForRoom(row_count);
     pipeline.SubmitItems(std::move(items), row, storage);
-    compare_finished_batches();
   }
   pipeline.WaitUntilWritten();
-  compare_finished_batches();
-  if (!comparison.AreRowsStored()) ThrowFinishedRepetition("rows have changed since");
+  // The condition also fails for each row whose ID has a later one.
+  if (has_failed_condition && !source.IsInputStored(table)) return std::nullopt;
   source.CheckContentsUnchanged();
   return row;
 }
@@ -212,47 +189,12 @@ uint64_t ExtendChecksum(uint64_t checksum, const Rows& rows) {
   return checksum;
 }
 
-void RowComparison::CompareRows(const Table& table, const Rows& rows) {
-  if (!can_match_) return;
-  const size_t row_bytes = table.GetInfo().schema.GetRowBytes();
-  std::vector<char> stored_bytes(rows.bytes.size());
-  std::vector<Status> statuses(rows.GetRowCount());
-  table.GetRows(rows.ids, stored_bytes, statuses);
-  for (size_t index = 0; index < statuses.size(); ++index) {
-    const Status status = statuses[index];
-    if (status == Status::kNotFound || status == Status::kRowSizeMismatch) {
-      can_match_ = false;
-      return;
-    }
-    if (status != Status::kOk) {
-      ThrowError("a read failed: {} Repeat the command to resume.", DescribeStatus(status));
-    }
-    const size_t offset = index * row_bytes;
-    AddResult(rows.GetIds(index),
-              std::memcmp(&stored_bytes[offset], &rows.bytes[offset], row_bytes) == 0);
-  }
-}
-
-void RowComparison::AddResult(std::span<const uint64_t> id, bool is_stored) {
-  if (is_stored) {
-    differing_ids_.erase({id.front(), id.back()});
-  } else if (differing_ids_.size() < kMaxDifferingIdCount) {
-    differing_ids_.emplace(id.front(), id.back());
-  } else {
-    can_match_ = false;
-  }
-}
-
 ImportResult ExecuteImport(Client& client, Client& row_client, RowSource& source,
                            const ImportPlan& plan, const ImportOptions& options) {
   if (plan.finished_result) {
+    if (plan.replaces_job) Job(client, plan.command).Finish();
     options.on_notice(std::string(kFinishedInputNotice));
     return *plan.finished_result;
-  }
-  if (plan.rewritten_table) {
-    if (plan.replaces_job) Job(client, plan.command).FinishImport(source.GetContentsId());
-    return {*plan.rewritten_table,
-            RewriteStoredRows(row_client, source, *plan.rewritten_table, options)};
   }
   const Job job(client, plan.command);
   // Another client may have created the table since the plan was made. The job has then ended no
@@ -263,6 +205,18 @@ ImportResult ExecuteImport(Client& client, Client& row_client, RowSource& source
     throw TableError(TableError::Code::kSchemaMismatch, *error);
   }
   ImportResult result{client::MakeTableInfo(job.GetTable())};
+  const Table table(client, result.table);
+  if (plan.should_rewrite) {
+    std::optional<uint64_t> row_count;
+    job.RunWrites([&] {
+      job.RecordInput({.identity = source.GetIdentity(), .is_finished = true},
+                      plan.replaced_record_tokens);
+      row_count = RewriteStoredRows(row_client, source, job, table, options);
+    });
+    std::vector<protocol::JobRecord> unfinished_jobs = job.Finish();
+    if (!row_count) ThrowFinishedRepetition("rows have changed since");
+    return {result.table, *row_count, std::move(unfinished_jobs)};
+  }
   std::optional<WriteCheckpoint> checkpoint;
   job.RunWrites([&] {
     checkpoint.emplace(TakeOverCheckpoint(client, source, plan, job, options));
@@ -271,11 +225,11 @@ ImportResult ExecuteImport(Client& client, Client& row_client, RowSource& source
         {.max_rate = options.max_rate,
          .has_row_keys = true,
          .may_write_twice = result.table.is_importing || options.should_overwrite});
-    result.row_count = WriteRows(source, {client, result.table}, writer, *checkpoint, options);
+    result.row_count = WriteRows(source, job, table, writer, *checkpoint, options);
     writer.Finish(result.row_count);
     source.CheckContentsUnchanged();
   });
-  result.unfinished_jobs = job.FinishImport(source.GetContentsId());
+  result.unfinished_jobs = job.FinishImport(source.GetIdentity().contents_id);
   checkpoint.value().Remove();
   return result;
 }

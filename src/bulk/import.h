@@ -2,8 +2,6 @@
 // docs/bulk-data.md. Every function throws if the cluster or the source fails.
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
-
 #include <functional>
 #include <limits>
 #include <span>
@@ -15,6 +13,9 @@
 #include "slotkv/table.h"
 
 namespace slotkv::bulk {
+
+// The identity of an input that can be read only once covers this much of it, which is buffered.
+inline constexpr size_t kIdentifyingBytes = 16 * kMiB;
 
 struct Rows {
   size_t GetRowCount() const { return ids.size() / id_word_count; }
@@ -31,25 +32,6 @@ struct Rows {
 // the input is divided into batches.
 uint64_t ExtendChecksum(uint64_t checksum, const Rows& rows);
 
-// Determines whether a table has the last row of each ID of an input. Add the rows in input order.
-class RowComparison {
- public:
-  // Reads the IDs of `rows` from `table`.
-  void CompareRows(const Table& table, const Rows& rows);
-  void AddResult(std::span<const uint64_t> id, bool is_stored);
-
-  // Returns false once AreRowsStored() is false regardless of later rows.
-  bool CanMatch() const { return can_match_; }
-  bool AreRowsStored() const { return can_match_ && differing_ids_.empty(); }
-
- private:
-  static constexpr size_t kMaxDifferingIdCount = 200'000;  // Bounds the memory.
-
-  // The IDs whose latest row differs. A later row of the input may still match.
-  absl::flat_hash_set<std::pair<uint64_t, uint64_t>> differing_ids_;
-  bool can_match_ = true;
-};
-
 class RowSource {
  public:
   virtual ~RowSource() = default;
@@ -61,8 +43,17 @@ class RowSource {
   virtual Rows ReadRows(uint64_t first_row, size_t max_count) = 0;
   // Throws if the rows that were read are not those of one input.
   virtual void CheckContentsUnchanged() {}
-  // Returns ImportReceipt::contents_id. Requires: all rows have been read.
-  virtual uint64_t GetContentsId() const = 0;
+  // It may be that of a prefix, until all rows have been read.
+  virtual protocol::InputIdentity GetIdentity() const = 0;
+
+  // The plan calls the following before any ReadRows().
+  virtual bool HasIdentity(const protocol::InputIdentity& identity) = 0;
+  // Returns the count of all rows, or nullopt if the identity covers only the first ones.
+  virtual std::optional<uint64_t> CountRows() = 0;
+  // See row_comparison.h. If CountRows() is nullopt, the first examines only the rows of the
+  // identity, and the second consumes the input. Otherwise the second may also follow ReadRows().
+  virtual bool IsInputAbsent(const Table& table) = 0;
+  virtual bool IsInputStored(const Table& table) = 0;
 };
 
 struct ImportOptions {
@@ -91,20 +82,24 @@ struct ImportResult {
 
 struct ImportPlan {
   protocol::BeginJob command;
-  uint64_t contents_id = 0;  // The checksum of the IDs and rows, if that is known in advance.
   // The input whose checkpoint this run replaces. It may be that of `command`, and may have none.
   uint64_t earlier_input_id = 0;
   bool should_resume = false;     // From that checkpoint, if the input begins with its sent rows.
   bool needs_comparison = false;  // See WriteCheckpoint::State.
   // Set if the caller has chosen to write nothing, since an earlier run has written these rows.
   std::optional<ImportResult> finished_result;
-  // Set to the visible table if an earlier run has written these rows, and the table has them all.
-  // The run then writes each row only if it is unchanged, so it reverts no concurrent change.
-  std::optional<TableInfo> rewritten_table;
-  bool replaces_job = false;  // For `rewritten_table`: it has an unfinished job of the same name.
+  // Set if an earlier run has written these rows, and the table has them all. The run then writes
+  // each row only if it is unchanged, so it reverts no concurrent change.
+  bool should_rewrite = false;
+  // With `finished_result`: such a run was interrupted, and this one finishes its job.
+  bool replaces_job = false;
+  std::vector<protocol::WriterToken> replaced_record_tokens;  // See protocol::RecordInput.
+  // For another input, of which the checkpoint that this run replaces has a longer prefix.
+  std::optional<protocol::InputRecord> extended_record;
 };
 
-// `row_client` is a second client of the cluster. It is closed if it is interrupted.
+// `row_client` is a second client of the cluster. It is closed if it is interrupted. Throws
+// OutdatedPlan only before it has read a row.
 ImportResult ExecuteImport(Client& client, Client& row_client, RowSource& source,
                            const ImportPlan& plan, const ImportOptions& options);
 

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <map>
 
 #include "base/checksum.h"
 #include "base/throw_error.h"
@@ -14,6 +13,13 @@
 namespace slotkv::bulk {
 namespace {
 
+using protocol::InputRecord;
+
+// It is that of any input. The job of an earlier release has no record of its contents.
+constexpr protocol::InputIdentity kUnknownIdentity{.prefix_row_count = UINT64_MAX};
+// Bounds the size of a command.
+constexpr size_t kMaxReplacedRecordCount = 512;
+
 bool IsUnfinishedVersion(const protocol::TableRecord& table) {
   return table.state == protocol::TableState::kImporting && !table.IsPublished();
 }
@@ -21,7 +27,7 @@ bool IsUnfinishedVersion(const protocol::TableRecord& table) {
 }  // namespace
 
 ImportTarget::ImportTarget(Client& client, TableSchema schema, const ImportOptions& options)
-    : options_(options) {
+    : client_(client), options_(options) {
   const protocol::TableReference reference = protocol::ParseTableReference(options.table);
   table_id_ = reference.table_id;
   if (options.creates_version && table_id_ != 0) {
@@ -92,55 +98,122 @@ bool ImportTarget::MayFollowOtherImport(const WriteCheckpoint::State& state,
           ended_jobs.front().end_version > state.token);
 }
 
-const protocol::EndedJob* ImportTarget::FindLastJob(uint64_t input_id) const {
-  if (table_ == nullptr || options_.should_restart) return nullptr;
-  const auto is_running = [&](const protocol::JobRecord& job) {
-    return job.table_id == table_->id && job.input_id == input_id;
-  };
-  if (std::ranges::any_of(catalog_.jobs, is_running)) return nullptr;
-  // The last job of each version that has preceded the table, by table ID.
-  std::map<protocol::TableId, const protocol::EndedJob*> earlier_jobs;
-  const uint64_t name_hash = ComputeChecksum(definition_.name);
-  const protocol::EndedJob* last_job = nullptr;
-  for (const protocol::EndedJob& job : catalog_.ended_jobs) {
-    if (job.input_id != input_id) continue;
-    if (job.table_id == table_->id) {
-      last_job = &job;
-    } else if (table_id_ == 0 && job.table_name_hash == name_hash &&
-               job.token < table_->switch_version) {
-      earlier_jobs[job.table_id] = &job;
+bool ImportTarget::HasOnlyUnfinishedRows(protocol::WriterToken token) const {
+  return table_->state == protocol::TableState::kImporting &&
+         std::ranges::none_of(catalog_.inputs.trailer.value(), [&](const InputRecord& record) {
+           return record.table_id == table_->id && record.is_finished && record.token > token;
+         });
+}
+
+bool ImportTarget::IsRunning(const InputRecord& run) const {
+  return std::ranges::count(catalog_.jobs, run.token, &protocol::JobRecord::token) > 0;
+}
+
+std::vector<InputRecord> ImportTarget::ListRecords(uint64_t input_id) const {
+  const bool follows_publications = table_id_ == 0;
+  std::vector<InputRecord> records;
+  for (const InputRecord& record : catalog_.inputs.trailer.value()) {
+    if (record.input_id == input_id &&
+        (record.table_id == table_->id || (follows_publications && record.was_published))) {
+      records.push_back(record);
     }
   }
-  // An import into a staged version does not settle an unfinished one, which may have other rows.
-  if (last_job != nullptr && last_job->token > table_->switch_version) return last_job;
-  for (const auto& [table_id, job] : earlier_jobs) {
-    if (!job->is_finished) return job;
+  std::ranges::sort(records, {}, &InputRecord::token);
+  if (!records.empty()) return records;
+  // Earlier releases have left only ended jobs.
+  const std::vector<protocol::ImportReceipt>& receipts = catalog_.receipts.trailer.value();
+  for (const protocol::EndedJob& job : catalog_.ended_jobs) {
+    if (job.input_id != input_id || job.table_name_hash != ComputeChecksum(definition_.name))
+      continue;
+    const auto receipt = std::ranges::find(receipts, job.token, &protocol::ImportReceipt::token);
+    if (job.table_id == table_->id && receipt != receipts.end()) {
+      records.push_back({job.token, {receipt->contents_id}, true, 0, job.table_id});
+    } else if (job.table_id != table_->id && !job.is_finished && follows_publications &&
+               job.token < table_->switch_version) {
+      records.push_back({job.token, kUnknownIdentity, false, 0, job.table_id});
+    }
   }
-  return last_job;
+  return records;
 }
 
-void ImportTarget::CheckReplacedImport(uint64_t input_id) const {
-  const protocol::EndedJob* const job = FindLastJob(input_id);
-  if (job == nullptr || job->is_finished || job->table_id == table_->id) return;
+std::optional<InputRecord> ImportTarget::FindLastRun(RowSource& source,
+                                                     const WriteCheckpoint& checkpoint,
+                                                     ImportPlan& plan) const {
+  const std::optional<WriteCheckpoint::State>& state = checkpoint.GetState();
+  std::optional<InputRecord> last_run;
+  for (InputRecord record : ListRecords(plan.command.input_id)) {
+    const uint64_t prefix_row_count = record.identity.prefix_row_count;
+    const bool is_extended = prefix_row_count != 0 && state && state->token == record.token &&
+                             state->GetReservedPosition() > prefix_row_count;
+    if (is_extended) record.identity = {state->input_checksum, state->GetReservedPosition()};
+    if (record.identity != kUnknownIdentity && !source.HasIdentity(record.identity)) {
+      if (is_extended) plan.extended_record = record;
+      continue;
+    }
+    last_run = record;
+    if (prefix_row_count != 0 && plan.replaced_record_tokens.size() < kMaxReplacedRecordCount) {
+      plan.replaced_record_tokens.push_back(record.token);
+    }
+  }
+  return last_run;
+}
+
+bool ImportTarget::PlanRepetition(RowSource& source, const WriteCheckpoint& checkpoint,
+                                  absl::FunctionRef<bool(const InputRecord&)> is_own_checkpoint,
+                                  ImportPlan& plan) const {
+  const std::optional<InputRecord> run = FindLastRun(source, checkpoint, plan);
+  if (!run || options_.should_restart) return false;
+  const bool is_same_table = run->table_id == table_->id;
+  if (checkpoint.GetState() && checkpoint.GetState()->token >= run->token &&
+      is_own_checkpoint(*run)) {
+    return false;
+  }
+  const bool is_finished = is_same_table && run->is_finished;
+  if (HasOnlyUnfinishedRows(run->token) && !(is_finished && options_.should_resume)) return false;
+  if (is_finished) {
+    PlanFinishedInput(*run, source, plan);
+    return true;
+  }
+  if (is_same_table) {
+    // Nothing has replaced a job that still runs, so an operator has deleted its checkpoint.
+    if (!checkpoint.GetState() && IsRunning(*run)) return false;
+    ThrowError(
+        "an interrupted run has written a part of this input, and another import has replaced that "
+        "run. Pass --restart to write everything again, also over newer writes");
+  }
+  // A version that was published lacks its absent rows on purpose, unlike a table that was created.
+  const bool was_created = table_->switch_version == 0;
+  if (was_created && source.IsInputAbsent({client_, client::MakeTableInfo(*table_)})) return false;
   ThrowError(
-      "an interrupted run has written to version {}, and {} was published since. Pass --restart to "
-      "write everything to that version, also over newer writes",
-      job->table_id, client::FormatReference(*table_));
+      "an {} run has written this input to version {}, and {} was {} since. Pass --restart to "
+      "write "
+      "everything to that version, also over newer writes",
+      run->is_finished ? "earlier" : "interrupted", run->table_id, client::FormatReference(*table_),
+      was_created ? "created and written" : "published");
 }
 
-std::optional<uint64_t> ImportTarget::FindFinishedContentsId(uint64_t input_id) const {
-  const protocol::EndedJob* const job = FindLastJob(input_id);
-  if (job == nullptr || !catalog_.receipts.trailer) return std::nullopt;
-  const std::vector<protocol::ImportReceipt>& receipts = *catalog_.receipts.trailer;
-  const auto receipt = std::ranges::find(receipts, job->token, &protocol::ImportReceipt::token);
-  return receipt == receipts.end() ? std::nullopt : std::optional(receipt->contents_id);
-}
-
-void ImportTarget::PlanRewrite(ImportPlan& plan) const {
-  plan.rewritten_table = client::MakeTableInfo(*table_);
-  plan.replaces_job = std::ranges::any_of(catalog_.jobs, [&](const protocol::JobRecord& job) {
-    return job.table_id == table_->id && job.name == plan.command.name;
-  });
+// The run that has written this input may have been killed before it could report that.
+void ImportTarget::PlanFinishedInput(const InputRecord& run, RowSource& source,
+                                     ImportPlan& plan) const {
+  const Table table(client_, client::MakeTableInfo(*table_));
+  std::optional<uint64_t> row_count = source.CountRows();
+  // The record does not cover the rest of the input, so only the stored rows can identify it.
+  if (!row_count && options_.should_resume && source.IsInputStored(table)) {
+    row_count = source.CountRows();
+  }
+  if (!row_count) {
+    ThrowError(
+        "a finished import into this table began with the same {} MiB of rows, so this may be its "
+        "repetition. Pass --restart to write these batches, also over newer writes",
+        kIdentifyingBytes / kMiB);
+  }
+  if (options_.should_resume) {
+    plan.finished_result = {table.GetInfo(), *row_count};
+    plan.replaces_job = IsRunning(run);
+    return;
+  }
+  if (!source.IsInputStored(table)) ThrowFinishedRepetition("rows have changed since");
+  plan.should_rewrite = true;
 }
 
 protocol::BeginJob ImportTarget::MakeCommand(std::string job_name, uint64_t input_id) const {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "bulk/import.h"
 
 namespace slotkv::bulk {
@@ -22,22 +24,35 @@ class ImportTarget {
   void SelectInterruptedVersion(uint64_t input_id);
   // Returns whether an import of another input may have written since the run of `state` began.
   bool MayFollowOtherImport(const WriteCheckpoint::State& state, uint64_t input_id) const;
-  // Throws if a publication has replaced the version of an unfinished import of `input_id`.
-  void CheckReplacedImport(uint64_t input_id) const;
-  // Returns ImportReceipt::contents_id of the last run of `input_id`, if that has finished and the
-  // caller has not chosen to restart.
-  std::optional<uint64_t> FindFinishedContentsId(uint64_t input_id) const;
-  // Completes `plan` for a finished input whose rows the visible table has. Requires: GetTable().
-  void PlanRewrite(ImportPlan& plan) const;
+  // Returns whether the table is hidden, and no import into it that began after `token` has
+  // finished. A run that writes its input again then reverts nothing. Requires: GetTable().
+  bool HasOnlyUnfinishedRows(protocol::WriterToken token) const;
+
+  // Decides on a command whose input an earlier run has begun to write. It resumes that run if
+  // `checkpoint`, that of the command's input ID, proves how far the run has come. Otherwise it may
+  // write only if that reverts nothing, or if the caller has chosen to restart, and else this
+  // throws. Returns true if `plan` is complete, and false if the run resumes or writes a new input.
+  // Requires: GetTable().
+  bool PlanRepetition(RowSource& source, const WriteCheckpoint& checkpoint,
+                      absl::FunctionRef<bool(const protocol::InputRecord&)> is_own_checkpoint,
+                      ImportPlan& plan) const;
   // Also reports the unfinished versions that the import does not continue.
   protocol::BeginJob MakeCommand(std::string job_name, uint64_t input_id) const;
 
  private:
   void InheritOptions(const protocol::TableDefinition& published);
-  // Returns an unfinished job of `input_id` in a version that the table has succeeded, or else its
-  // last job in the table. Returns null if one is running, or if the caller has chosen to restart.
-  const protocol::EndedJob* FindLastJob(uint64_t input_id) const;
+  bool IsRunning(const protocol::InputRecord& run) const;
+  // Returns the records of `input_id` whose commands may have been equal to this one, in order of
+  // token.
+  std::vector<protocol::InputRecord> ListRecords(uint64_t input_id) const;
+  // Returns the last of those that has the input of `source`, and sets the records of `plan`.
+  std::optional<protocol::InputRecord> FindLastRun(RowSource& source,
+                                                   const WriteCheckpoint& checkpoint,
+                                                   ImportPlan& plan) const;
+  void PlanFinishedInput(const protocol::InputRecord& run, RowSource& source,
+                         ImportPlan& plan) const;
 
+  Client& client_;
   const ImportOptions& options_;
   protocol::TableDefinition definition_;
   protocol::CatalogReply catalog_;

@@ -59,6 +59,9 @@ def test_nothing_of_a_dropped_table_applies_to_the_restored_one(cluster, tmp_pat
     continue_process(drop)
     cluster.run_cli(*export, "--resume")
     output_files.assert_contents(IDS, ROWS)
+    assert "--restart" in get_error(cluster, *newer_import)
+    with connect_native_client(cluster) as client:
+        client.open_table("items").delete_rows(IDS)
     cluster.run_cli(*newer_import)
     export_table(cluster, tmp_path, "items").assert_contents(IDS, ROWS + 2)
 

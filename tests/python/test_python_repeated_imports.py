@@ -69,20 +69,19 @@ def test_second_import_writes_rows_of_the_maximum_size(client, table_name):
     np.testing.assert_array_equal(table.get_rows(IDS[:2])[0], rows)
 
 
-@pytest.mark.parametrize("choice", ["--restart", "--resume"])
 def test_repetition_needs_a_choice_after_an_import_of_the_same_ids(shared_cluster, client, table,
-                                                                   tmp_path, choice):
+                                                                   tmp_path):
     command = make_import_command(tmp_path, table, make_rows(1))
     kill_process_when(start_cli(shared_cluster, *command, "--max-rate=100"),
                       lambda: table.get_rows(IDS[:1])[1].all())
     for value in (2, 3):
         shared_cluster.run_cli(*make_import_command(tmp_path, table, make_rows(value), name="new"))
     copy_command = make_import_command(tmp_path, table, make_rows(1), name="copy")
-    for arguments in (command, copy_command):
+    for arguments in (command, copy_command, [*command, "--resume"]):
         assert "another import" in get_error(shared_cluster, *arguments)
     assert read_values(table) == {3}
-    shared_cluster.run_cli(*command, choice)
-    assert read_values(table) == ({1} if choice == "--restart" else {1, 3})
+    shared_cluster.run_cli(*command, "--restart")
+    assert read_values(table) == {1}
     assert not list(client.scan(b"slotkv:checkpoint:job:%d:" % table.version))
 
 

@@ -132,7 +132,9 @@ def test_finished_import_needs_a_choice_once_rows_have_changed(shared_cluster, t
     shared_cluster.run_cli(*command, "--restart")
     assert read_values(table) == {1}
     shared_cluster.run_cli(*make_import_command(tmp_path, table.name, IDS, 3))
-    shared_cluster.run_cli(*command)
+    assert "written this input completely" in get_error(shared_cluster, *command)
+    assert read_values(table) == {3}
+    shared_cluster.run_cli(*command, "--restart")
     assert read_values(table) == {1}
 
 
@@ -231,7 +233,9 @@ def test_import_needs_restart_after_a_publication(shared_cluster, client, table,
 def test_receipt_of_another_version_skips_no_import(client, table):
     client.import_batches(table.name, [make_rows(1)])
     client.publish([client.create_version(table.name, "float32", 4)])
-    assert read_values(client.import_batches(table.name, [make_rows(1)], resume=True)) == {1}
+    with pytest.raises(slotkv.ImportFailedError, match="was published since"):
+        client.import_batches(table.name, [make_rows(1)], resume=True)
+    assert read_values(client.import_batches(table.name, [make_rows(1)], restart=True)) == {1}
 
 
 def test_table_restore_needs_a_choice_after_a_publication(shared_cluster, client, table, tmp_path):

@@ -6,6 +6,7 @@
 #include "base/bytes.h"
 #include "base/checksum.h"
 #include "base/types.h"
+#include "bulk/row_comparison.h"
 #include "tools/bulk/progress.h"
 #include "tools/common/errors.h"
 
@@ -78,16 +79,19 @@ bool ImportInput::HasPrefix(uint64_t row_count, uint64_t checksum) {
   return checksums_.at(row_count) == checksum;
 }
 
-bool ImportInput::IsPrefixStored(const Table& table, uint64_t row_count) {
+bool ImportInput::IsPrefixStored(const Table& table, uint64_t row_count, uint64_t sent_count) {
   Progress progress("Compared", "rows");
-  bulk::RowComparison comparison;
-  for (uint64_t row = 0; row < row_count && comparison.CanMatch();) {
-    const Rows rows = ReadChunk(row, row_count);
-    comparison.CompareRows(table, rows);
-    row += rows.GetRowCount();
-    progress.Update(row, static_cast<double>(row) / static_cast<double>(row_count));
-  }
-  return comparison.AreRowsStored();
+  uint64_t max_row = 0;
+  const auto read_rows = [&](uint64_t first_row, uint64_t end_row) {
+    max_row = std::max(max_row, first_row);
+    progress.Update(max_row, static_cast<double>(max_row) / static_cast<double>(sent_count));
+    return ReadChunk(first_row, end_row);
+  };
+  return bulk::AreRowsStored(table, read_rows, row_count, sent_count);
+}
+
+bool ImportInput::IsInputAbsent(const Table& table) {
+  return bulk::AreRowsAbsent(table, std::bind_front(&ImportInput::ReadChunk, this), GetRowCount());
 }
 
 void ImportInput::CheckContentsUnchanged() {

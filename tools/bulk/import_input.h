@@ -29,7 +29,7 @@ class ImportInput final : public bulk::RowSource {
   }
 
   // Reads the whole input, and returns its checksum. HasPrefix() then needs no read for
-  // `prefix_counts`. Call it once.
+  // `prefix_counts`.
   uint64_t CaptureChecksum(std::set<uint64_t> prefix_counts);
 
   bool PrepareResumption(const bulk::WriteCheckpoint::State& state) override {
@@ -39,11 +39,19 @@ class ImportInput final : public bulk::RowSource {
   uint64_t ComputeIdsChecksum();
   // Returns whether the input begins with `row_count` rows that have `checksum`.
   bool HasPrefix(uint64_t row_count, uint64_t checksum);
-  // Returns whether `table` has the input's value for each of the first `row_count` rows.
-  bool IsPrefixStored(const Table& table, uint64_t row_count);
+  // See bulk::AreRowsStored().
+  bool IsPrefixStored(const Table& table, uint64_t row_count, uint64_t sent_count);
   // Also finds a store through a memory mapping in tmpfs, by reading the files.
   void CheckContentsUnchanged() override;
-  uint64_t GetContentsId() const override { return checksums_.at(GetRowCount()); }
+  protocol::InputIdentity GetIdentity() const override { return {checksums_.at(GetRowCount())}; }
+  bool HasIdentity(const protocol::InputIdentity& identity) override {
+    return identity == GetIdentity();
+  }
+  std::optional<uint64_t> CountRows() override { return GetRowCount(); }
+  bool IsInputAbsent(const Table& table) override;
+  bool IsInputStored(const Table& table) override {
+    return IsPrefixStored(table, GetRowCount(), GetRowCount());
+  }
 
  private:
   const bulk::File& GetIdsFile() const { return (ids_ ? *ids_ : rows_).GetFile(); }

@@ -8,6 +8,7 @@
 
 #include "base/checksum.h"
 #include "bulk/import_target.h"
+#include "bulk/job.h"
 #include "client/table/table_catalog.h"
 #include "tools/common/errors.h"
 
@@ -64,7 +65,6 @@ class ImportPlanner {
     target_.SelectInterruptedVersion(input_id_);
     table_ = target_.GetTable();
     if (table_ == nullptr) return;
-    target_.CheckReplacedImport(input_id_);
     bulk::CheckLegacyCheckpoint(client, fmt::format("latest:{}", table_->id),
                                 options.should_restart || IsTableHidden());
     for (const auto& job : catalog_.jobs) LoadCheckpoint(job);
@@ -80,21 +80,19 @@ class ImportPlanner {
     }
     const uint64_t contents_id = input_.CaptureChecksum(std::move(sent_counts));
     ImportPlan plan{.command = target_.MakeCommand(job_name_, input_id_),
-                    .contents_id = contents_id,
                     .earlier_input_id = input_id_,
                     .should_resume = !options_.should_restart};
     if (table_ == nullptr) return plan;
     const bulk::WriteCheckpoint checkpoint(client_, table_->id, input_id_);
     const std::optional<State>& state = checkpoint.GetState();
-    if ((!state || state->contents_id != contents_id) &&
-        target_.FindFinishedContentsId(input_id_) == contents_id) {
-      PlanFinishedInput(plan);
-    } else if (!state || state->contents_id != contents_id) {
+    const auto has_same_contents = [&](const auto&) { return state->contents_id == contents_id; };
+    if (target_.PlanRepetition(input_, checkpoint, has_same_contents, plan)) return plan;
+    if (!state || state->contents_id != contents_id) {
       if (state) checkpoints_[input_id_] = *state;
       PlanNewInput(plan);
     } else if (!options_.should_restart && !options_.should_resume) {
       const std::optional<std::string_view> ambiguity = FindAmbiguity(checkpoint, input_id_);
-      if (ambiguity) plan.should_resume = ResolveAmbiguity(*ambiguity);
+      if (ambiguity) plan.should_resume = ResolveAmbiguity(*ambiguity, *state);
       plan.needs_comparison = target_.MayFollowOtherImport(*state, input_id_);
     }
     // The rows of the interrupted run may have expired, and the table must appear whole.
@@ -120,9 +118,10 @@ class ImportPlanner {
     return job == catalog_.jobs.end() ? nullptr : &*job;
   }
 
-  // Returns whether to resume. No client can have written to a hidden table.
-  bool ResolveAmbiguity(std::string_view cause) const {
-    if (!options_.should_resume && !options_.should_restart && !IsTableHidden()) {
+  // Returns whether to resume the run of `state`.
+  bool ResolveAmbiguity(std::string_view cause, const State& state) const {
+    if (!options_.should_resume && !options_.should_restart &&
+        !target_.HasOnlyUnfinishedRows(state.token)) {
       bulk::ThrowAmbiguousRepetition(cause);
     }
     return options_.should_resume;
@@ -133,34 +132,22 @@ class ImportPlanner {
                                                 uint64_t input_id) {
     const State& state = *checkpoint.GetState();
     if (state.GetReservedPosition() == 0) return std::nullopt;
-    if (checkpoint.IsStale()) return bulk::kStaleCheckpointCause;
+    if (!IsTableHidden() && checkpoint.IsStale()) return bulk::kStaleCheckpointCause;
     if (target_.MayFollowOtherImport(state, input_id) &&
-        !input_.IsPrefixStored({client_, client::MakeTableInfo(*table_)}, state.written_position)) {
+        !input_.IsPrefixStored({client_, client::MakeTableInfo(*table_)}, state.written_position,
+                               state.GetReservedPosition())) {
       return "another import, of other files, may have replaced that part";
     }
     return std::nullopt;
   }
 
-  // The run that has written this input may have been killed before it could report that.
-  void PlanFinishedInput(ImportPlan& plan) {
-    const Table table(client_, client::MakeTableInfo(*table_));
-    plan.should_resume = false;
-    if (options_.should_resume) {
-      plan.finished_result = {table.GetInfo(), input_.GetRowCount()};
-    } else if (!IsTableHidden()) {
-      if (!input_.IsPrefixStored(table, input_.GetRowCount())) {
-        bulk::ThrowFinishedRepetition("rows have changed since");
-      }
-      target_.PlanRewrite(plan);
-    }
-  }
-
   // Completes `plan` for contents that the checkpoint of `input_id_` does not describe.
   void PlanNewInput(ImportPlan& plan) const {
-    // An import with the same IDs has moved the checkpoint of these contents to this key.
-    if (bulk::WriteCheckpoint(client_, table_->id, plan.contents_id).GetState()) {
-      plan.earlier_input_id = plan.contents_id;
-      plan.should_resume = ResolveAmbiguity(bulk::kOtherImportCause);
+    // Builds without input records have copied the checkpoint of a replaced import to this key.
+    const uint64_t contents_id = input_.GetIdentity().contents_id;
+    if (const bulk::WriteCheckpoint copy(client_, table_->id, contents_id); copy.GetState()) {
+      plan.earlier_input_id = contents_id;
+      plan.should_resume = ResolveAmbiguity(bulk::kOtherImportCause, *copy.GetState());
       return;
     }
 
@@ -183,7 +170,7 @@ class ImportPlanner {
         continue;
       }
       plan.earlier_input_id = input_id;
-      plan.should_resume = ResolveAmbiguity("its files had other contents after that part");
+      plan.should_resume = ResolveAmbiguity("its files had other contents after that part", state);
       const auto* const job =
           FindJob([&](const auto& record) { return record.input_id == plan.earlier_input_id; });
       if (job != nullptr) plan.command.replaced_token = job->token;
@@ -213,8 +200,16 @@ class ImportPlanner {
 
 }  // namespace
 
-ImportPlan PlanImport(Client& client, ImportInput& input, const ImportOptions& options) {
-  return ImportPlanner(client, input, options).CreatePlan();
+bulk::ImportResult ImportFiles(Client& client, Client& row_client, ImportInput& input,
+                               ImportOptions options) {
+  while (true) {
+    try {
+      return ExecuteImport(client, row_client, input,
+                           ImportPlanner(client, input, options).CreatePlan(), options);
+    } catch (const bulk::OutdatedPlan& outdated_plan) {
+      options.start_version = outdated_plan.start_version;
+    }
+  }
 }
 
 }  // namespace slotkv::tools

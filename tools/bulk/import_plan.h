@@ -5,8 +5,9 @@
 
 namespace slotkv::tools {
 
-// Reads the whole input, and changes nothing in the cluster. Throws if the command may be either a
-// repetition or a new import, and `options` do not say which.
-bulk::ImportPlan PlanImport(Client& client, ImportInput& input, const bulk::ImportOptions& options);
+// Reads the whole input before it changes the cluster. Throws if the command may be either a
+// repetition or a new import, and `options` do not say which. See bulk::ExecuteImport().
+bulk::ImportResult ImportFiles(Client& client, Client& row_client, ImportInput& input,
+                               bulk::ImportOptions options);
 
 }  // namespace slotkv::tools

@@ -39,8 +39,7 @@ void RunImport(const ImportFlags& flags) {
       .max_rate = flags.max_rate,
       .on_notice = [](const std::string& notice) { fmt::print(stderr, "{}\n", notice); },
       .on_progress = report_progress};
-  const auto [table, row_count, unfinished_jobs] =
-      bulk::ExecuteImport(client, row_client, input, PlanImport(client, input, options), options);
+  const auto [table, row_count, unfinished_jobs] = ImportFiles(client, row_client, input, options);
   progress.reset();
   fmt::print("Imported {} rows into table {}{} ({}, dimension {}).\n", row_count, flags.table,
              flags.creates_version ? fmt::format("@{}", table.table_id) : "",

@@ -1,6 +1,6 @@
-# Open: repetitions of imports that are still guessed
+# Repetitions of imports were still guessed
 
-**Found by** an independent model tester of the fixes for imports. Each repeated on the real programs, and passed without its trigger. Each has a script in `tests/reproductions/catalog` that is expected to fail. All imports below have the same IDs.
+**Found by** an independent model tester of the fixes for imports. Each repeated on the real programs, and passed without its trigger. All imports below have the same IDs.
 
 | Steps | Result | Cause | In 0.4.0 |
 |---|---|---|---|
@@ -11,4 +11,32 @@
 | An import awaits its first batch, while a second import of the stored rows finishes. | The earlier one then overwrites them. | The same | Yes |
 | An import is killed, a version is published, and `--restart` completes it. | After every later publication, a new import needs `--restart`. | `FindLastJob()` returns an unfinished job of any earlier version, although a later one has settled it. | No |
 
-**What the attempts so far show.** Three successive fixes each closed the cases that a tester had shown, and the next tester found more. The evidence about a run is spread over jobs, ended jobs, receipts and checkpoints, each with its own key and lifetime. One record per table *name* and input contents, which every run writes before its first row and which no other run replaces, would decide all of these by one rule. That has not been tried.
+**What the attempts so far show.** Three successive fixes each closed the cases that a tester had shown, and the next tester found more. The evidence about a run is spread over jobs, ended jobs, receipts and checkpoints, each with its own key and lifetime. One record per table *name* and input contents, which every run writes before its first row and which no other run replaces, would decide all of these by one rule.
+
+**Fix.** That record is now in the catalog (`InputLog`). `ImportTarget::PlanRepetition()` applies the rule for files and batches: a recorded input resumes from its own checkpoint, or is written only if that reverts nothing, or needs `--restart`. An input without a record is new. `RestoreTarget::CheckFinishedRestore()` uses the same records. The copies of replaced checkpoints and `CheckReplacedImport()` are gone. Ended jobs count only for an input ID without any record, as after an upgrade.
+
+The rewrite of unchanged rows now has a job, so it stops a slower import and has a record. Its condition and the comparison include the optimizer's state, and the comparison also whether the row expires.
+
+The rule also closed cases that no tester had shown: a finished import or `restore --merge` that is repeated after another one has finished; a repetition into a table that was dropped, created and written; a repetition over a finished import in a table that a third part keeps hidden; and a `restore --table` whose version was replaced and dropped.
+
+| Considered | Why not |
+|---|---|
+| The records as keys of the cluster, without a limit | They would stay in every scan and in `DBSIZE`, also after the last table is dropped. |
+| The record as a part of `BeginJob` | Batches that turn out to differ from a checkpoint would be recorded without having written, and be refused later. A record after the first checkpoint also proves that a missing checkpoint was replaced. |
+| Buffering 16 MiB of all batches before the job | A slow source would begin its job late, and a table of several parts could appear early. The record has the prefix that was read instead. |
+| Refusing every second import | A nightly import of an unchanged file renews a time to live, and reverts nothing. |
+| Forgetting the records when their name is dropped | The repetition would overwrite the next table of that name. |
+
+**Wrong guesses.** My first version refused a repetition whose checkpoint an operator had deleted, although an error message advises that; a job that still runs proves that nothing replaced it. It also read batches before it had validated their schema, and crashed for a dimension of 0. Existing tests caught both.
+
+**Cost.** One more catalog command per run, and about 35 bytes of the catalog per input. Going back to an earlier file or dump needs `--restart`, and so does importing a file again after a publication, or over rows of a re-created table. A replaced import can no longer `--resume`.
+
+**What no rule can decide.**
+
+- *A run that stops before its first request,* by a pause or a kill, has left nothing in the cluster. The execution in which it continues or is repeated after another import equals, message for message, the one in which it was first started then, and there it must write. It overlaps the other import, so that order is a valid one. The same holds until it has recorded its input, for it has written nothing.
+- *Batches whose sent rows are a prefix of the import that replaced them.* The repetition and a new input with that prefix differ only in rows that the first run never sent.
+- *Unlimited history.* A catalog of bounded size has equal states for two histories, one with an input and one without. It must then guess or refuse new inputs for ever. The limit is 8,192 other inputs of the same name, against 1,024 jobs of any table before.
+
+Batches of over 16 MiB are checked against a re-created table only by their first 16 MiB. For a table with a time to live, a second import renews a row with equal elements whose writer chose another time to live.
+
+**Tests.** `tests/python/test_python_input_records.py`, `InputLogTest`, and `test_histories_match_the_model`, which repeats any earlier import at any time, and fails for each of its seeds without the fix.

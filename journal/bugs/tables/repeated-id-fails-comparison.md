@@ -14,3 +14,6 @@
 repeats between the durable rows and those that were in flight can also still count as a mismatch. Both cause only a refusal that names the choice.
 
 **Tests.** `test_input_with_repeated_ids_*` and `test_batches_with_a_repeated_id_*` in `tests/python/test_python_repeated_imports.py`.
+
+**Both refusals were fixed later.** Once 200,000 IDs differ, `AreRowsStored()` reads the rest of the input only for those IDs, and then continues with an empty set. A row that was in flight can stand in for an earlier one of its ID.
+A table that differs now costs one more local pass over the files. Batches of over 16 MiB, or those that resume, are read once and keep the limit: deciding it needs one bit for each pending ID. The tests are `test_input_that_repeats_many_ids_*` and `test_import_resumes_with_ids_on_both_sides_*` in `tests/python/test_python_input_records.py`.

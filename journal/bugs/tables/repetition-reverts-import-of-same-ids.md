@@ -18,3 +18,5 @@ A contents ID in each job would change the catalog's format.
 of that run afterwards counts as a new import.
 
 **Test.** `test_repetition_needs_a_choice_after_an_import_of_the_same_ids` in `tests/python/test_python_repeated_imports.py`.
+
+**Since then,** [input records](import-repetitions-that-remain.md) have replaced the copies, and cover batches too.

@@ -37,6 +37,17 @@ class RestoreRun {
         target_(client, input_, options) {}
 
   RestoreResult Execute() {
+    while (true) {
+      try {
+        return PlanAndWrite();
+      } catch (const OutdatedPlan& outdated_plan) {
+        start_version_ = outdated_plan.start_version;
+      }
+    }
+  }
+
+ private:
+  RestoreResult PlanAndWrite() {
     if (!input_.HasSelection()) CheckLegacyCheckpoint(client_, "restore", options_.should_restart);
     const CatalogReply catalog = client::ReadCatalog(client_, {.includes_jobs = true});
     const WriteCheckpoint earlier = LoadCheckpoint(options_.part);
@@ -76,7 +87,6 @@ class RestoreRun {
     return MakeResult(/*is_complete=*/true);
   }
 
- private:
   void WritePart(const Job& job, bool is_continued, bool has_predecessor) {
     // The superseded run may have made its first save, or its first writes, since CheckStart().
     WriteCheckpoint checkpoint = LoadCheckpoint(options_.part);
@@ -91,6 +101,7 @@ class RestoreRun {
     state_.token = job.GetToken();
     state_.is_complete = SLOTKV_PLANTED_BUG("restore_part_completes_early");
     checkpoint.Save(state_);
+    job.RecordInput({.identity = target_.GetIdentity()});
     if (input_.HasOtherKeys()) WaitUntilAllPartsHaveBegun();
 
     tables_ = AddTables();
@@ -241,7 +252,7 @@ class RestoreRun {
   Client& client_;
   Client& record_client_;
   const RestoreOptions& options_;
-  const protocol::CatalogVersion start_version_;  // From before the files were checked.
+  protocol::CatalogVersion start_version_;  // From before the files were checked.
   InterruptPoller interrupt_poller_{client_};
   const RestoreInput input_;
   const RestoreTarget target_;

@@ -121,6 +121,7 @@ bool RestoreTarget::CheckStart(const protocol::CatalogReply& catalog,
 bool RestoreTarget::CheckFinishedRestore(const protocol::CatalogReply& catalog,
                                          const WriteCheckpoint& checkpoint) const {
   if (options_.should_restart) return false;
+  const std::optional<protocol::InputRecord> run = FindLastRun(catalog);
   if (input_.HasSelection()) {
     const std::vector<const TableRecord*> tables = input_.MatchTables(catalog.tables);
     if (!std::ranges::all_of(tables, IsLive)) {
@@ -128,13 +129,17 @@ bool RestoreTarget::CheckFinishedRestore(const protocol::CatalogReply& catalog,
       const auto is_published = [&](const TableRecord& table) {
         return table.IsPublished() && input_.HasTableName(table.definition.name);
       };
+      const auto is_later_table = [&](const TableRecord& table) {
+        return is_published(table) && run && table.switch_version > run->token;
+      };
       const auto is_importing = [](const TableRecord* table) {
         return table != nullptr && !IsLive(table);
       };
       const bool has_finished =
-          (state && HasFinished(catalog, *state)) ||
+          (run && run->is_finished) || (state && HasFinished(catalog, *state)) ||
           (std::ranges::any_of(tables, IsLive) && std::ranges::none_of(tables, is_importing));
-      if (has_finished && std::ranges::any_of(catalog.tables, is_published)) {
+      if ((has_finished && std::ranges::any_of(catalog.tables, is_published)) ||
+          std::ranges::any_of(catalog.tables, is_later_table)) {
         ThrowError(
             "a version that an earlier run has restored was dropped since; pass --restart to "
             "restore it again, also over newer writes");
@@ -144,14 +149,40 @@ bool RestoreTarget::CheckFinishedRestore(const protocol::CatalogReply& catalog,
   } else {
     // CheckIsEmpty() has refused a cluster that still has the dump's tables.
     const std::optional<protocol::EndedJob> previous = FindPreviousRestore(catalog);
-    if (!input_.GetTables().empty() || !input_.HasOtherKeys() || !options_.should_merge ||
-        !previous || !previous->is_finished || previous->input_id != input_.GetInputId() ||
-        !FindKey()) {
+    // The job of an earlier release has no record.
+    const bool has_finished =
+        run ? run->is_finished
+            : previous && previous->is_finished && previous->input_id == input_.GetInputId();
+    // CheckStart() has decided on an unfinished run whose checkpoint this part has.
+    if (!input_.HasOtherKeys() || !options_.should_merge ||
+        !(has_finished || (run && !checkpoint.GetState())) || !FindKey()) {
       return false;
+    }
+    if (!has_finished || !input_.GetTables().empty()) {
+      ThrowError(
+          "an earlier run has written keys of this dump, and cannot resume; pass --restart to "
+          "write "
+          "every key again, also over newer writes");
     }
   }
   if (!options_.should_resume) ThrowFinishedRepetition("clients may have written since");
   return true;
+}
+
+protocol::InputIdentity RestoreTarget::GetIdentity() const {
+  // Every credential can read it, so it must not reveal the input ID.
+  return {ComputeChecksum(fmt::format("{:016x} {}", input_.GetInputId(), input_.GetJobName()))};
+}
+
+std::optional<protocol::InputRecord> RestoreTarget::FindLastRun(
+    const protocol::CatalogReply& catalog) const {
+  const bool has_other_part = std::ranges::any_of(
+      ListRestores(catalog), [this](const protocol::EndedJob& job) { return IsOtherPart(job); });
+  std::optional<protocol::InputRecord> run;
+  for (const protocol::InputRecord& record : catalog.inputs.trailer.value()) {
+    if (record.identity == GetIdentity() && (record.is_finished || !has_other_part)) run = record;
+  }
+  return run;
 }
 
 protocol::CatalogVersion RestoreTarget::AdvanceStartVersion(

@@ -25,6 +25,7 @@ class RestoreTarget {
   // the caller has chosen to write nothing. Throws if the caller has yet to choose.
   bool CheckFinishedRestore(const protocol::CatalogReply& catalog,
                             const WriteCheckpoint& checkpoint) const;
+  protocol::InputIdentity GetIdentity() const;
   // Returns the version that BeginJob needs, for a run that began at `start_version`.
   protocol::CatalogVersion AdvanceStartVersion(const protocol::CatalogReply& catalog,
                                                protocol::CatalogVersion start_version) const;
@@ -37,6 +38,8 @@ class RestoreTarget {
   const protocol::JobRecord* FindRestoreJob(const protocol::CatalogReply& catalog) const;
 
  private:
+  // Returns the record of the last run of this input, other than another part of this restore.
+  std::optional<protocol::InputRecord> FindLastRun(const protocol::CatalogReply& catalog) const;
   // Returns the restores with this job name that the catalog remembers, in order of token. A
   // running one has no `end_version`.
   std::vector<protocol::EndedJob> ListRestores(const protocol::CatalogReply& catalog) const;

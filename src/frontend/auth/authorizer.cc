@@ -150,6 +150,8 @@ Decision Authorizer::FilterCatalogReply(const protocol::CatalogRequest& request,
     std::erase_if(*receipts,
                   [&](const auto& entry) { return hidden_tokens.contains(entry.token); });
   }
+  // Without a name, the records are those of restores, which reveal no input ID and no table.
+  if (query != nullptr && !query->name.empty() && !administers_name) reply.inputs.trailer.reset();
   return result;
 }
 
@@ -244,6 +246,7 @@ Decision Authorizer::AuthorizeCatalogCommand(const protocol::ClientCommand& comm
       },
       [&](const protocol::FinishJob& body) { add_decision(AuthorizeJob(body.token)); },
       [&](const protocol::FinishImport& body) { add_decision(AuthorizeJob(body.receipt.token)); },
+      [&](const protocol::RecordInput& body) { add_decision(AuthorizeJob(body.token)); },
       // This includes SetTableLimit: a team must not raise its own limits.
       [&](const auto&) { add_decision(kDeny); }};
   std::visit(add_command, command);

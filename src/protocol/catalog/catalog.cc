@@ -25,7 +25,10 @@ std::optional<Catalog> Catalog::Decode(std::string_view snapshot) {
   if (!reader.IsAtEnd()) {
     reader.ReadBytes(1);
     ReadField(reader, catalog.extension_);
-    if (!reader.IsAtEnd() || !catalog.GetRequests().BuildIndex()) return std::nullopt;
+    if (!reader.IsAtEnd()) ReadField(reader, catalog.inputs_);
+    if (!reader.IsAtEnd() || !catalog.GetRequests().BuildIndex() || !catalog.inputs_.IsValid()) {
+      return std::nullopt;
+    }
   }
   catalog.history_.Reset(catalog.GetVersion());
   for (const PendingPublication& publication : catalog.GetPendingPublications()) {
@@ -45,6 +48,7 @@ std::string Catalog::Encode() const {
   for (const auto& [table_id, table] : tables_) AppendField(snapshot, table);
   snapshot += '\0';  // No table has the ID zero.
   AppendField(snapshot, extension_);
+  AppendField(snapshot, inputs_);
   return snapshot;
 }
 
@@ -80,6 +84,11 @@ std::vector<const TableRecord*> Catalog::ListTablesByNameHash(uint64_t name_hash
     tables.push_back(&tables_.at(entry->second));
   }
   return tables;
+}
+
+bool Catalog::HasNameHash(uint64_t name_hash) const {
+  const auto entry = name_index_.lower_bound({name_hash, 0});
+  return entry != name_index_.end() && entry->first == name_hash;
 }
 
 const TableRecord* Catalog::FindPublishedTable(std::string_view name) const {
@@ -148,7 +157,12 @@ void Catalog::MarkTableDropped(TableId table_id, uint64_t deleted_row_count) {
 }
 
 void Catalog::RemoveTable(TableId table_id) {
-  name_index_.erase({ComputeChecksum(EditTable(table_id).definition.name), table_id});
+  const uint64_t name_hash = ComputeChecksum(EditTable(table_id).definition.name);
+  name_index_.erase({name_hash, table_id});
+  // Only a command that has reached the table by its name can be repeated on another one.
+  inputs_.RemoveRecords(name_hash, [&](const InputRecord& record) {
+    return record.table_id == table_id && !record.was_published;
+  });
   tables_.erase(table_id);
   state_.last_forgotten_table_id = std::max(state_.last_forgotten_table_id, table_id);
 }
@@ -221,6 +235,7 @@ void Catalog::EndJob(WriterToken token, bool is_finished) {
        .is_finished = is_finished,
        .table_name_hash = table != nullptr ? ComputeChecksum(table->definition.name) : 0,
        .part = job->part});
+  if (is_finished) inputs_.FinishRecord(state_.ended_jobs.back().table_name_hash, token, {});
   state_.jobs.erase(job);
   state_.revocation_version = state_.version;
 }

@@ -5,6 +5,7 @@
 #include <absl/container/btree_set.h>
 
 #include "protocol/catalog/catalog_records.h"
+#include "protocol/catalog/input_log.h"
 #include "protocol/catalog/request_log.h"
 #include "protocol/catalog/table_history.h"
 
@@ -43,6 +44,7 @@ class Catalog {
   // Returns the tables of `name` in order of ID.
   std::vector<const TableRecord*> ListTables(std::string_view name) const;
   std::vector<const TableRecord*> ListTablesByNameHash(uint64_t name_hash) const;
+  bool HasNameHash(uint64_t name_hash) const;                          // Of a table in any state.
   const TableRecord* FindPublishedTable(std::string_view name) const;  // It may be importing.
   const absl::btree_set<TableId>& GetDroppingTableIds() const { return dropping_table_ids_; }
   // No table has had a higher ID.
@@ -97,11 +99,14 @@ class Catalog {
 
   const RequestLog& GetRequests() const { return extension_.requests; }
   RequestLog& GetRequests() { return extension_.requests; }
+  const InputLog& GetInputs() const { return inputs_; }
+  InputLog& GetInputs() { return inputs_; }
   const TableHistory& GetHistory() const { return history_; }
 
   // Compares the replicated state, which excludes GetHistory().
   bool operator==(const Catalog& other) const {
-    return state_ == other.state_ && extension_ == other.extension_ && tables_ == other.tables_;
+    return state_ == other.state_ && extension_ == other.extension_ && inputs_ == other.inputs_ &&
+           tables_ == other.tables_;
   }
 
  private:
@@ -145,6 +150,7 @@ class Catalog {
 
   State state_;
   Extension extension_;
+  InputLog inputs_;  // It follows the extension, unless the snapshot ends there.
   TableHistory history_;
   absl::btree_map<TableId, TableRecord> tables_;
   absl::btree_set<std::pair<uint64_t, TableId>> name_index_;  // By the checksum of the name.

@@ -280,7 +280,13 @@ CatalogReply ExecuteQuery(const CatalogQuery& query, const Catalog& catalog) {
   if (query.includes_jobs) {
     reply.jobs = catalog.GetJobs();
     reply.ended_jobs = catalog.GetEndedJobs();
-    if (!query.name.empty()) reply.receipts.trailer = catalog.GetReceipts();
+  }
+  if (query.includes_jobs && query.first_table_id == 0) {
+    const bool has_name = !query.name.empty();
+    reply.receipts.trailer = has_name ? catalog.GetReceipts() : std::vector<ImportReceipt>();
+    const std::span<const InputRecord> inputs =
+        catalog.GetInputs().ListRecords(has_name ? ComputeChecksum(query.name) : 0);
+    reply.inputs.trailer.emplace(inputs.begin(), inputs.end());
   }
   return reply;
 }

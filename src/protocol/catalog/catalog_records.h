@@ -145,6 +145,37 @@ struct ImportReceipt {
   uint64_t contents_id = 0;  // Equal for equal inputs of one `input_id`.
 };
 
+// Identifies the IDs and rows of an import, or the dump and the selection of a restore.
+struct InputIdentity {
+  static auto GetFields(auto& self) { return std::tie(self.contents_id, self.prefix_row_count); }
+  bool operator==(const InputIdentity&) const = default;
+
+  uint64_t contents_id = 0;
+  // If not zero, the run has read no further, and `contents_id` is the checksum of these rows.
+  uint64_t prefix_row_count = 0;
+};
+
+// States that a run may have written an input. It outlives the run's job and its table.
+struct InputRecord {
+  static auto GetFields(auto& self) {
+    return std::tie(self.token, self.identity, self.is_finished, self.name_hash, self.table_id,
+                    self.input_id, self.was_published);
+  }
+  bool operator==(const InputRecord&) const = default;
+  bool HasSameInput(const InputRecord& other) const {
+    return table_id == other.table_id && input_id == other.input_id && identity == other.identity;
+  }
+
+  WriterToken token = 0;
+  InputIdentity identity;
+  bool is_finished = false;  // The input has been written completely.
+  // The catalog takes these from the job and its table. All are zero for a restore.
+  uint64_t name_hash = 0;  // ComputeChecksum() of the table's name.
+  TableId table_id = 0;
+  uint64_t input_id = 0;
+  bool was_published = false;
+};
+
 // One name of a publication.
 struct VersionChange {
   static auto GetFields(auto& self) { return std::tie(self.table_id, self.replaced_id); }
@@ -187,7 +218,7 @@ struct CatalogQuery {
   Trailing<FirstPage> first_page;
 };
 
-// Clients send the commands from here to FinishImport. Each is safe to execute again.
+// Clients send the commands from here to RecordInput. Each is safe to execute again.
 
 // Returns the published table of that name, whatever its definition and state, or else a new live
 // one.
@@ -304,8 +335,20 @@ struct FinishImport {
   ImportReceipt receipt;
 };
 
-using ClientCommand = std::variant<CreateTable, DropTable, ForgetTable, BeginJob, AddTables,
-                                   FinishJob, CreateVersion, Publish, DropVersion, FinishImport>;
+// job_rules.h has its rules.
+struct RecordInput {
+  static auto GetFields(auto& self) {
+    return std::tie(self.token, self.record, self.replaced_tokens);
+  }
+
+  WriterToken token = 0;  // Of a running job.
+  InputRecord record;     // Of that job, or of an earlier run of its table and `input_id`.
+  std::vector<WriterToken> replaced_tokens;  // Of records of prefixes of this input.
+};
+
+using ClientCommand =
+    std::variant<CreateTable, DropTable, ForgetTable, BeginJob, AddTables, FinishJob, CreateVersion,
+                 Publish, DropVersion, FinishImport, RecordInput>;
 
 // The catalog executes only the first attempt of a request, and answers the others with its result.
 struct RequestIdentity {
@@ -349,7 +392,7 @@ struct CatalogReply {
   static auto GetFields(auto& self) {
     return std::tie(self.status, self.message, self.version, self.last_table_id, self.token,
                     self.tables, self.next_table_id, self.jobs, self.ended_jobs,
-                    self.switch_version, self.receipts);
+                    self.switch_version, self.receipts, self.inputs);
   }
 
   CatalogStatus status = CatalogStatus::kOk;
@@ -361,8 +404,11 @@ struct CatalogReply {
   TableId next_table_id = 0;        // The `first_table_id` of a query's next page, or zero.
   std::vector<JobRecord> jobs;
   std::vector<EndedJob> ended_jobs;
-  CatalogVersion switch_version = 0;              // Of a query: that of the latest publication.
-  Trailing<std::vector<ImportReceipt>> receipts;  // Of a query of one name that includes jobs.
+  CatalogVersion switch_version = 0;  // Of a query: that of the latest publication.
+  // These two are of a query that includes the jobs and starts at the first table. Without a name,
+  // it gets no receipt, and the inputs of the restores.
+  Trailing<std::vector<ImportReceipt>> receipts;
+  Trailing<std::vector<InputRecord>> inputs;
 };
 
 }  // namespace slotkv::protocol

@@ -201,6 +201,14 @@ CommandResult FinishRestore(const JobRecord& job, CatalogVersion checked_version
 
 }  // namespace
 
+bool HasConflict(const BeginJob& command, TableId table_id, const JobRecord& job) {
+  return ConflictFilter(command, table_id)(job);
+}
+
+bool HasConflict(const BeginJob& command, TableId table_id, const EndedJob& job) {
+  return ConflictFilter(command, table_id)(job);
+}
+
 void EvictRestoresWithoutTables(Catalog& catalog) {
   // Leaves room for any one job, so that the BeginJob after it evicts no import instead.
   constexpr size_t kMaxBytes = kMaxEncodedJobBytes - 2 * kMaxJobNameBytes;
@@ -317,8 +325,36 @@ CommandResult ExecuteCommand(const FinishImport& command, Catalog& catalog) {
   const JobRecord* const job = catalog.FindJob(command.receipt.token);
   const bool is_running_import = job != nullptr && job->table_id != 0;
   CommandResult result = ExecuteCommand(FinishJob{command.receipt.token}, catalog);
-  if (is_running_import) catalog.AddReceipt(command.receipt);
+  if (!is_running_import) return result;
+  catalog.AddReceipt(command.receipt);
+  catalog.GetInputs().FinishRecord(catalog.GetEndedJobs().back().table_name_hash,
+                                   command.receipt.token, command.receipt.contents_id);
   return result;
+}
+
+CommandResult ExecuteCommand(const RecordInput& command, Catalog& catalog) {
+  const JobRecord* const job = catalog.FindJob(command.token);
+  if (job == nullptr) return RefuseAsSuperseded();
+  const TableRecord* const table = catalog.FindTable(job->table_id);
+  InputRecord record{command.record.token, command.record.identity, command.record.is_finished};
+  if (table != nullptr) {
+    record.name_hash = ComputeChecksum(table->definition.name);
+    record.table_id = table->id;
+    record.input_id = job->input_id;
+    record.was_published = table->IsPublished();
+  } else if (record.token != job->token || !command.replaced_tokens.empty()) {
+    // The restores of all credentials share one name.
+    return CommandResult::Refuse(kInvalidArgument, "a restore can record only its own input");
+  }
+  InputLog& inputs = catalog.GetInputs();
+  inputs.RemoveRecords(record.name_hash, [&](const InputRecord& other) {
+    return other.token == record.token ||
+           std::ranges::count(command.replaced_tokens, other.token) > 0 ||
+           (other.HasSameInput(record) && !other.is_finished &&
+            catalog.FindJob(other.token) == nullptr);
+  });
+  inputs.AddRecord(record, [&](uint64_t name_hash) { return catalog.HasNameHash(name_hash); });
+  return {};
 }
 
 }  // namespace slotkv::protocol

@@ -22,6 +22,10 @@ inline constexpr std::string_view kSupersededMessage =
 // They have written no row, and no drop can end them.
 void EvictRestoresWithoutTables(Catalog& catalog);
 
+// Each returns whether `job` conflicts with `command`, whose table is `table_id`.
+bool HasConflict(const BeginJob& command, TableId table_id, const JobRecord& job);
+bool HasConflict(const BeginJob& command, TableId table_id, const EndedJob& job);
+
 // Returns the token and, for an import, the table, which it creates in kImporting if it is absent.
 // The reply waits until no write of a conflicting job can commit.
 CommandResult ExecuteCommand(const BeginJob& command, Catalog& catalog);
@@ -35,5 +39,9 @@ CommandResult ExecuteCommand(const AddTables& command, Catalog& catalog);
 // The parts of a restore finish together, or else the result has their jobs.
 CommandResult ExecuteCommand(const FinishJob& command, Catalog& catalog);
 CommandResult ExecuteCommand(const FinishImport& command, Catalog& catalog);
+
+// Stores the record in place of that of its token, of those of `replaced_tokens`, and of those of
+// unfinished runs of the same input that have ended. The end of its job marks it as finished.
+CommandResult ExecuteCommand(const RecordInput& command, Catalog& catalog);
 
 }  // namespace slotkv::protocol

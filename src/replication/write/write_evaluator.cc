@@ -56,7 +56,8 @@ WriteEvaluator::Result WriteEvaluator::Evaluate(Replica& replica, WriteOperation
   if (operation.update.IsSet()) {
     return ResolveUpdate(operation, mutation, state, tables.GetDefinition(mutation.key));
   }
-  if (state.value && (operation.catalog_checks & protocol::kRowFlag) != 0 &&
+  // A job's condition includes the optimizer's state, which its put would reset.
+  if (state.value && operation.catalog_checks == protocol::kRowFlag &&
       !SLOTKV_PLANTED_BUG("write_skips_table_check")) {
     state.value = tables.GetRowLayout(mutation.key).OmitOptimizerState(*state.value);
   }
