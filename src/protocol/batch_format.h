@@ -56,7 +56,8 @@ inline constexpr uint8_t kDelayableFlag = 4;
 inline constexpr uint8_t kLeaderlessFlag = 8;
 // Of kGet and kGetWithExpiry: a ClockClaim precedes the items. Of kHelloReply: the node's leases
 // rely on such claims. Of kResults: the body begins with the node's monotonic time in ns, as a
-// uint64_t that was read after the request arrived. That holds from a connection's first claim on.
+// uint64_t that was read after the request arrived. That holds from a connection's first claim on,
+// or from a kHello with kKeepAliveFlag.
 inline constexpr uint8_t kClockFlag = 32;
 // Of kGet and kGetWithExpiry: the client could not prove the claim of an earlier attempt. The node
 // only counts it.

@@ -152,6 +152,7 @@ class Leadership {
   uint8_t activation_tick_count = 0;          // In kAwaitingActivation, up to the timeout.
   uint32_t start_entry_count = 1;
   Duration clock_lead{};  // In kStartingEpoch, what the slot's clock has yet to advance by.
+  std::vector<std::string> postponed_puts;  // Those of that ClockLead that are not appended yet.
 };
 
 }  // namespace slotkv::replication

@@ -38,12 +38,15 @@ What remains: an outdated seed that is the only one to answer is believed unless
 only A answers, receives the same bytes whether A or B is the outdated one, and it must start while a seed is down. A later review tried to use A's routing table, which would not list B. But
 it does not list a removed node, a host name or a load balancer either, so that rule would refuse correct configurations.
 
+The table does decide how long to wait. If it lacks a silent seed, and at most half of the seeds have answered, the client waits for up to 2 s, or a quarter of its timeout. A right seed that is slower than 200 ms
+then still exposes the outdated one. With a single seed, the client's address and password are the same whether the cluster there was replaced on purpose or not.
+
 ## Cost
 
-The handshake is longer by the ID, and with a node of 0.2.0 by a second connection. A client with a silent seed starts 200 ms later. A client of a replaced cluster has
+The handshake is longer by the ID, and with a node of 0.2.0 by a second connection. A client with a silent seed starts 200 ms later, or 2 s later in the case above. A client of a replaced cluster has
 to be created again, and so has a pickled one.
 
 ## Test
 
-`ClusterIdTest.*`, of which the one for an outdated seed is disabled, `ClusterIdQueryTest.*`, and `test_client_and_its_pickle_do_not_follow_a_replaced_cluster`. The fixture of `LeaderBypassTest`
+`ClusterIdTest.*`, the expected failure `test_new_client_does_not_use_another_cluster_at_its_seed`, and `test_client_and_its_pickle_do_not_follow_a_replaced_cluster`. The fixture of `LeaderBypassTest`
 answered the handshake with map version 0, which no serving node does; it now sends version 1.

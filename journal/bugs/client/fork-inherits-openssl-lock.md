@@ -12,6 +12,14 @@ under that lock when it exits. Guarding only the handshake would have been cheap
 **Rejected.** A timeout around the child's connection only turns the hang into a permanent error.
 
 **Cost.** Two atomic operations on one shared cache line for each encrypted send and receive; I did not measure them. `fork()` waits for a running handshake step or the loading of certificates.
-Another user of the same OpenSSL, such as Python's `ssl` module, can still hold a lock.
+
+**Open: another user of the same OpenSSL,** such as Python's `ssl` module, can still hold a lock. The child cannot see, release or recreate OpenSSL's locks, and the parent cannot take them.
+
+| Option | Why not |
+|---|---|
+| A library context of the client's own | The locks of the table of names and of the random method are global. By reading. |
+| A private, statically linked OpenSSL in the wheel | It would fix this, but the client's TLS would no longer get the system's security updates. |
+
+The expected failure `test_child_connects_after_a_fork_beside_another_user_of_openssl` holds the lock of the table of names during a fork.
 
 **Test.** `OpenSslGuardTest.ForkWaitsForAThreadThatIsInOpenSsl`. The tester's script had no blocked child in 3,256 forks.

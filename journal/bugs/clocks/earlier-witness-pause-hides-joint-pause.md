@@ -21,7 +21,13 @@ A node also kept only two anchors for leaderless reads, 1.8 s apart, and a weak 
 | Let the witness report the pauses that its peers have proved | It learns of them late, or never if it is cut off. |
 | A limit of 250 ms | Tried first. A caller with 100 batches per second on 200 nodes then sent some without a claim. |
 
-**What remains.** Two pauses within 500 ms of the client's clock count as simultaneous, and can hide that much. No smaller limit is free: between two replies, the client cannot tell a witness that stopped earlier from one that stopped with it.
+**Shorter pauses.** An independent model tester of histories paused a follower for 0.4 s, and then the leader and the client for 0.85 s. 4 to 8 of 8 clients returned the old value in 3 of 5 runs: the two pauses fell between two replies, and a failover takes only 0.1 s more than the lease.
+A witness now adds to the time that it reports each pause that any peer's clock has shown it, up to 1 s each. A value is stale only if the witness has worked with another replica meanwhile, so it has had their heartbeats. Reporting too much only weakens a claim.
+The limit of 500 ms stays for a witness that has learned nothing.
+
+Counting every gap between two replies as lost time would need no heartbeat. It was rejected on paper: each hiccup of a client would then cost it confirmations for as long as it uses anchors from before it.
+
+**What remains** (reasoned, not run). A witness learns of its pause within 100 ms, and only if it exceeds about 30 ms. Until then it can hide a joint pause of the same length. That is too short for a failover, but not for a commit by the followers.
 
 **A second regression.** An independent model tester showed that a client which read every 0.6 s then waited for a failover: it had no witness for an anchor from before the crash.
 For 10 s after a get, which was the former limit of an anchor's age, `IdleProber` now probes each connection that has been silent for 250 ms. The rule above is unchanged.
@@ -35,5 +41,5 @@ For 10 s after a get, which was the former limit of an anchor's age, `IdleProber
 **Cost.** In `client_clock` mode, about three empty requests per second and idle connection, for those 10 s. A client with `io_thread_count` 0 sends them only in `Poll()`.
 A small batch with a silent witness for only some keys repeats those.
 
-**Tests.** `NodeClockTest.SilentNodeVouchesForNoEarlierRequest`, `DelayedRepliesAreNoSilence`, `ClockVerifierTest.ProbesBetweenRareGetsKeepTheAnchorsOfLeaderlessReads` and `test_idle_client_probes_the_clocks_of_its_nodes`.
+**Tests.** `NodeClockTest.SilentNodeVouchesForNoEarlierRequest`, `DelayedRepliesAreNoSilence`, `FrozenClockTest.ReportedTimeIncludesAPauseThatOnePeerHasShown`, `ClockVerifierTest.ProbesBetweenRareGetsKeepTheAnchorsOfLeaderlessReads` and `test_idle_client_probes_the_clocks_of_its_nodes`.
 The client of `test_joint_pause.py` is now really stopped during its pause, since it is no longer silent by itself.

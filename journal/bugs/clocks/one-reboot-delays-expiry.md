@@ -15,10 +15,12 @@ Nor can the entry be dropped: it may be committed, if one follower has returned 
 2. Once every voter has stored those, it advances its clock, and appends an entry that carries the stamp. Stamps are read when an entry is sent, so an earlier advance would reach a voter together with the original put.
 3. It asks for the activation once that entry is durable too. No read sees the state in between.
 
-**What remains.** The keys of those puts in flight are late by the downtime, as argued above. So are all keys if the leader has no space for the second copy, or fails between the steps.
-An independent model tester reached that in 5 of 14 trials with about 950 puts in flight on nodes of 64 MiB. By reading, a transient refusal of memory ends the postponement; a retry is untried. This is open.
+**Many puts in flight.** An independent model tester still got late keys in 5 of 14 trials with about 950 puts in flight on nodes of 64 MiB. The adopted entries had filled the memory for a leader's writes, and any refusal ended the postponement.
+A retry alone could wait for ever, since only the activation frees that memory. The second copies are now admitted like a pending voter's entries, which have no such limit, and are retried while the partition is busy. They can double the uncommitted memory until the activation.
+
+**What remains.** The keys of those puts in flight are late by the downtime, as argued above. So are all keys if the leader's disk or index is full, or it fails between the steps.
 An epoch that is not yet active can now have several entries. As under a joint quorum, only the first is checked for a fork.
 
 **Cost.** Such a slot is activated up to 0.2 s later, and a change stream shows those puts twice.
 
-**Tests.** `OneRebootTest`, and the planted bug `advance_clock_without_postponing`.
+**Tests.** `OneRebootTest`, `RebootedLeaderTest`, and the planted bug `advance_clock_without_postponing`.

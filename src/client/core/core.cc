@@ -299,12 +299,23 @@ void Core::RerouteCatalogRequest(Call& call, Instant now) {
 bool Core::AwaitSeeds(Instant now) {
   if (HasRoutingTable() || context_.is_cluster_pinned || GetClusterId().empty()) return false;
   if (HasConflictingSeeds()) return true;
-  if (!seed_wait_end_) seed_wait_end_ = now + max_seed_wait_;
+  if (!seed_wait_start_) seed_wait_start_ = now;
   const auto has_answered = [](const NodeLink* link) {
     return link->IsEstablished() || link->HasFailed();
   };
-  if (now >= *seed_wait_end_ || std::ranges::all_of(seed_links_, has_answered)) return false;
-  ScheduleTimer(*seed_wait_end_);
+  const auto is_explained = [&](const NodeLink* link) {
+    return has_answered(link) ||
+           std::ranges::any_of(received_table_.value().addresses,
+                               [&](const auto& node) { return node.second == link->GetAddress(); });
+  };
+  const bool is_table_plausible =
+      std::ranges::all_of(seed_links_, is_explained) ||
+      2 * std::ranges::count_if(seed_links_, &NodeLink::IsEstablished) > std::ssize(seed_links_);
+  const Instant end_time =
+      *seed_wait_start_ +
+      (is_table_plausible ? std::min(kShortSeedWait, max_seed_wait_) : max_seed_wait_);
+  if (now >= end_time || std::ranges::all_of(seed_links_, has_answered)) return false;
+  ScheduleTimer(end_time);
   return true;
 }
 

@@ -26,8 +26,8 @@ struct CoreOptions {
   size_t min_auto_fanout = ReadRouter::kMinAutoFanout;
   bool has_low_write_priority = false;
   std::string cluster_id;  // Empty: that of the seeds.
-  // Once one seed has answered, how long the others get to report a different cluster.
-  Duration max_seed_wait = std::chrono::milliseconds(200);
+  // Once one seed has answered, how long the others get at most to report a different cluster.
+  Duration max_seed_wait = NodeLink::kSilenceTimeout;
 };
 
 // The driver delivers connection events, and calls HandleTimers() whenever GetTimerTime() has
@@ -44,6 +44,8 @@ class Core final : private LinkObserver {
   // After a rollback of the cluster, its map versions can be far below the core's. So the core
   // loads a table of any version if its own misroutes an item this long after the first.
   static constexpr Duration kRollbackDelay = std::chrono::seconds(4);
+  // The wait for silent seeds ends after this long if the answers so far agree with the seed list.
+  static constexpr Duration kShortSeedWait = std::chrono::milliseconds(200);
   // Several nodes can redirect one call, so for this long it follows redirects without a backoff.
   static constexpr Duration kImmediateRedirectPeriod = std::chrono::milliseconds(2);
   static constexpr Duration kMaxRetryDelay = std::chrono::milliseconds(50);
@@ -145,7 +147,7 @@ class Core final : private LinkObserver {
   ClusterView cluster_;
 
   const Duration max_seed_wait_;
-  std::optional<Instant> seed_wait_end_;
+  std::optional<Instant> seed_wait_start_;
   MapVersion version_ = 0;
   std::optional<protocol::RoutingTable> received_table_;
   bool needs_refresh_ = false;

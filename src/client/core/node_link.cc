@@ -330,6 +330,7 @@ bool NodeLink::HandleHelloReply(uint8_t flags, std::string_view body) {
   is_of_other_cluster_ = false;
   context_.clock_offset_ms =
       std::max(context_.clock_offset_ms, ComputeClockOffset(reply.unix_time_ms));
+  timestamp_lead_ms_ = reply.unix_time_ms + context_.clock_setback_ms - ToMilliseconds(node_time);
   return true;
 }
 
@@ -528,9 +529,14 @@ void NodeLink::HandleNodeTime(const Request& request, Instant node_time) {
       if (call.IsFinished()) context_.observer.OnCallFinished(call);
     }
   }
-  if (clock_.ShouldSample(node_time)) {
-    clock_.RecordSample(node_time, context_.environment.GetTime(), context_.send_clock_offset);
-  }
+  if (!clock_.ShouldSample(node_time)) return;
+  clock_.RecordSample(node_time, context_.environment.GetTime(), context_.send_clock_offset);
+  // After a pause of the client's clock, a retry could not be told from a forgotten request.
+  const auto lag_ms =
+      static_cast<int64_t>(ComputeClockOffset(ToMilliseconds(node_time) + timestamp_lead_ms_ -
+                                              context_.clock_setback_ms) -
+                           context_.clock_offset_ms);
+  if (lag_ms > 0) context_.clock_offset_ms += lag_ms;
 }
 
 uint64_t NodeLink::ComputeClockOffset(uint64_t node_time_ms) const {
@@ -540,6 +546,7 @@ uint64_t NodeLink::ComputeClockOffset(uint64_t node_time_ms) const {
 void NodeLink::AdoptAcceptedTime(uint64_t accepted_time_ms, uint64_t rejected_time_ms) {
   const uint64_t offset_ms = ComputeClockOffset(accepted_time_ms);
   if (offset_ms > context_.clock_offset_ms || accepted_time_ms < rejected_time_ms) {
+    context_.clock_setback_ms += std::max(context_.clock_offset_ms, offset_ms) - offset_ms;
     context_.clock_offset_ms = offset_ms;
   }
 }

@@ -60,7 +60,8 @@ struct LinkContext {
   // earlier leaders, and could not tell a retry with a lower one from a forgotten request, so this
   // follows the highest time that any node has reported.
   uint64_t clock_offset_ms = 0;
-  Duration send_clock_offset{};  // See node_clock.h.
+  uint64_t clock_setback_ms = 0;  // The sum of all decreases of `clock_offset_ms`.
+  Duration send_clock_offset{};   // See node_clock.h.
   bool may_hedge = false;
   std::vector<NodeLink*> links_to_send;  // Each has a new request, and needs a call of Send().
   Instant timer_time = Instant::max();   // No element of `timers` is earlier.
@@ -103,6 +104,7 @@ class NodeLink final : private ConnectionHandler {
   bool HoldsItem(const Call& call, ItemIndex index) const {
     return std::ranges::count(call.GetAwaitedNodes(index), node_) > 0;
   }
+  const std::string& GetAddress() const { return address_; }
   NodeId GetNode() const { return node_; }
   void SetNode(NodeId node) { node_ = node; }
   // It has a sample while the link is established.
@@ -207,6 +209,9 @@ class NodeLink final : private ConnectionHandler {
   size_t timer_index_;  // In LinkContext::timers.
   NodeId node_ = kNoNode;
   NodeClock clock_;
+  // By the handshake: the node's time for timestamps minus its monotonic time, plus the
+  // LinkContext::clock_setback_ms of that moment.
+  uint64_t timestamp_lead_ms_ = 0;
   RequestTable requests_;
   std::optional<MapVersion> routes_request_;
 

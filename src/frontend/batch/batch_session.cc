@@ -36,6 +36,11 @@ replication::ConditionalWrite ApplyOptions(protocol::WriteItem& item) {
           .expected_value = item.expected_value};
 }
 
+uint64_t ReadWitnessTimeNs(Core& core, const Connection& connection) {
+  const auto& clocks = core.GetNode().context.read_gate.GetLeases().GetPeerClocks();
+  return (connection.GetArrivalTime() + clocks.SumSuspectedPauses()).time_since_epoch().count();
+}
+
 }  // namespace
 
 struct BatchSession::Result {
@@ -250,7 +255,7 @@ size_t BatchSession::BeginFrame(std::string_view input) {
     return 0;
   }
   const bool has_claim = (header_.flags & protocol::kClockFlag) != 0;
-  reports_time_ |= has_claim;
+  reports_time_ |= has_claim || connection_.GetClient().expects_keep_alive;
   CoreStats& stats = core_.GetStats();
   (has_claim && header_.item_count == 0 ? stats.clock_probe_count : stats.batch_count).Add();
   if ((header_.flags & protocol::kHedgingFlag) != 0 && header_.type != FrameType::kWrite) {
@@ -561,9 +566,8 @@ void BatchSession::ExecuteHello(std::string_view password) {
                        std::string(status.message())});
   }
   connection_.GetClient().expects_keep_alive = (header_.flags & protocol::kKeepAliveFlag) != 0;
-  const protocol::HelloReply reply{
-      core_.GetRequestTimeMs(), core_.GetMap().version,
-      static_cast<uint64_t>(connection_.GetArrivalTime().time_since_epoch().count())};
+  const protocol::HelloReply reply{core_.GetRequestTimeMs(), core_.GetMap().version,
+                                   ReadWitnessTimeNs(core_, connection_)};
   const bool serves_followers = core_.GetNode().context.read_gate.GetFollowerGate().IsEnabled();
   FrameHeader header{.type = FrameType::kHelloReply,
                      .flags = serves_followers ? protocol::kFollowerReadsFlag : uint8_t{0},
@@ -705,8 +709,8 @@ char* BatchSession::StoreResultsPrefix(char* destination, uint32_t tag, size_t i
       .item_count = static_cast<uint32_t>(item_count)};
   destination = StoreFixed(destination, header);
   if (is_peer_) return StoreFixed(destination, uint64_t{core_.GetCatalogMapVersion()});
-  const uint64_t time_ns = connection_.GetArrivalTime().time_since_epoch().count();
-  return reports_time_ ? StoreFixed(destination, time_ns) : destination;
+  return reports_time_ ? StoreFixed(destination, ReadWitnessTimeNs(core_, connection_))
+                       : destination;
 }
 
 char* BatchSession::BeginResults(uint32_t tag, size_t item_count, size_t body_size) {

@@ -19,6 +19,8 @@ using Pause = PauseLog::Pause;
 constexpr Duration kClockResolution = 20ms;
 // A longer jump ends every lease, so no key is deleted before a heartbeat reply has shown it.
 constexpr Duration kMinTickGap = 500ms;
+// A client detects a longer pause by itself, and one peer's clock may only have jumped.
+constexpr Duration kMaxSummedPause = 1s;
 
 bool ExceedsByMoreThanDrift(Duration interval, Duration other_interval) {
   return SubtractDriftMargin(interval / 10) * 10 > other_interval + kClockResolution;
@@ -62,6 +64,8 @@ void PeerClocks::DetectPause(Member peer, Instant peer_time, Instant now) {
     // The messages that were queued during one pause each show a part of it.
     const Duration duration = latest.end_time >= pause.start_time ? latest.duration : Duration();
     latest = {pause.start_time, std::max(latest.end_time, now), std::max(duration, pause.duration)};
+    suspected_sum_ns_ +=
+        (std::min(latest.duration, kMaxSummedPause) - std::min(duration, kMaxSummedPause)).count();
   });
   ConfirmPause(pause);
 }

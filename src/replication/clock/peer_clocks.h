@@ -47,6 +47,9 @@ class PeerClocks {
   const PauseLog& GetPauses() const { return pauses_; }
   // Returns the latest pause that any one peer has shown, or one without a duration.
   PauseLog::Pause GetSuspectedPause() const { return suspected_pause_.Load(); }
+  // Returns the sum of all those pauses, each up to a limit. A client's witness adds it to its
+  // clock, since its own pause would otherwise hide an equally long one of the client.
+  Duration SumSuspectedPauses() const { return Duration(suspected_sum_ns_.load()); }
   // Returns the latest long time without a tick, which may last until `now`.
   PauseLog::Pause GetTickGap(Instant now) const;
   // Returns by how much this process's clock may have jumped ahead after `time`.
@@ -70,6 +73,7 @@ class PeerClocks {
   std::atomic<Instant> tick_time_{Instant::max()};
   SequenceLocked<PauseLog::Pause> tick_gap_;  // The latest long one.
   SequenceLocked<PauseLog::Pause> suspected_pause_;
+  std::atomic<int64_t> suspected_sum_ns_{0};
   std::atomic<size_t> live_peer_count_{0};
   std::array<std::atomic<bool>, kMaxNodeCount> is_live_{};
   OnDemandArray<SequenceLocked<PeerState>> peers_{kMaxNodeCount};

@@ -306,6 +306,7 @@ bool Reconfigurator::TickReconfiguration(Replica& replica) {
   Leadership& leadership = *replica.GetLeadership();
   if (leadership.GetPhase() < Phase::kAwaitingActivation) {
     TickAdoption(replica);
+    AppendPostponedPuts(replica);
     AdvanceClockIfDurable(replica);
     return false;
   }
@@ -408,27 +409,42 @@ void Reconfigurator::SendSeal(const Replica& replica, NodeId node, uint8_t flags
 
 void Reconfigurator::StartEpoch(Replica& replica) {
   Leadership& leadership = *replica.GetLeadership();
-  const ClockLead lead = clock_updater_.AdoptClock(replica);
+  ClockLead lead = clock_updater_.AdoptClock(replica);
   leadership.StartEpoch(replica.GetLogState());
   log_sender_.AppendAndSend(replica,
                             {.request = {.timestamp_ms = leadership.GetAdoptedPosition().epoch}},
                             storage::Reservation::MakeUnchecked(), core_.host.GetTime());
-  for (const std::string& put : lead.postponed_puts) {
-    const storage::Reservation reservation =
-        replica.partition.ReserveSpace(replica.slot, put, storage::WriteOrigin::kLeader);
-    if (!reservation.IsGranted()) return;  // The lower clock only delays expiry.
+  leadership.clock_lead = lead.duration;
+  leadership.postponed_puts = std::move(lead.postponed_puts);
+  AppendPostponedPuts(replica);
+}
+
+void Reconfigurator::AppendPostponedPuts(Replica& replica) {
+  Leadership& leadership = *replica.GetLeadership();
+  for (auto& puts = leadership.postponed_puts; !puts.empty(); puts.pop_back()) {
+    // The adopted entries can fill a leader's memory, and only the activation frees it.
+    const storage::Reservation reservation = replica.partition.ReserveSpace(
+        replica.slot, puts.back(), storage::WriteOrigin::kPendingVoter);
+    if (reservation.admission == storage::Admission::kBusy) return;
+    if (!reservation.IsGranted()) {
+      leadership.clock_lead = {};  // The lower clock only delays expiry.
+      committer_.AdvanceCommit(replica);
+      break;
+    }
     SLOTKV_PROBE("replication.put_postponed");
     ++leadership.start_entry_count;
-    log_sender_.AppendAndSend(replica, {.mutations = put}, reservation, core_.host.GetTime());
+    log_sender_.AppendAndSend(replica, {.mutations = puts.back()}, reservation,
+                              core_.host.GetTime());
   }
-  leadership.clock_lead = lead.duration;
+  leadership.postponed_puts = std::vector<std::string>();
 }
 
 // A stamp is read when its entry is sent. So a voter that lacked a postponed put would get the
 // higher clock with the put that it overwrites.
 void Reconfigurator::AdvanceClockIfDurable(Replica& replica) {
   Leadership& leadership = *replica.GetLeadership();
-  if (leadership.clock_lead == Duration::zero() || !leadership.HaveFollowersStartedEpoch() ||
+  if (leadership.clock_lead == Duration::zero() || !leadership.postponed_puts.empty() ||
+      !leadership.HaveFollowersStartedEpoch() ||
       replica.GetLogState().durable_sequence < leadership.GetEpochStartSequence()) {
     return;
   }

@@ -65,6 +65,7 @@ class Reconfigurator {
   void SendSeals(Replica& replica, uint8_t flags = 0, bool is_retry = false);
   void SendSeal(const Replica& replica, NodeId node, uint8_t flags = 0);
   void StartEpoch(Replica& replica);
+  void AppendPostponedPuts(Replica& replica);
   void AdvanceClockIfDurable(Replica& replica);
   void ContinueFetch(Replica& replica);
   void ReportLeaderLagging(Replica& replica);

@@ -93,14 +93,36 @@ TEST_F(ClusterIdTest, SilentSeedOnlyDelaysTheStart) {
   EXPECT_TRUE(GetCore().HasRoutingTable());
 }
 
+TEST_F(ClusterIdTest, SeedThatKnowsNoOtherSeedAwaitsThem) {
+  hello_replies_ = {{"reused", EncodeHello("other")}};
+  StartCore({.seeds = {"reused", "slow0", "slow1"}});
+  RunNodes(seconds(1));
+  hello_replies_["slow0"] = EncodeHello("own");
+  RunNodes(seconds(5));
+  EXPECT_FALSE(GetCore().HasRoutingTable());
+  EXPECT_TRUE(GetCore().HasConflictingSeeds());
+}
+
+TEST_F(ClusterIdTest, UnlistedSilentSeedDelaysAMajorityOnlyBriefly) {
+  hello_replies_["n1"] = EncodeHello("own");
+  StartCore({.seeds = {"n0", "n1", "removed"}});
+  RunNodes(milliseconds(250));
+  EXPECT_TRUE(GetCore().HasRoutingTable());
+}
+
+TEST_F(ClusterIdTest, UnlistedSilentSeedOnlyDelaysTheStart) {
+  StartCore({.seeds = {"n0", "removed"}});
+  RunNodes(NodeLink::kSilenceTimeout + milliseconds(50));
+  EXPECT_TRUE(GetCore().HasRoutingTable());
+}
+
 TEST_F(ClusterIdTest, GivenClusterIdOverridesAnOutdatedSeed) {
   hello_replies_ = {{"n0", EncodeHello("other")}, {"n1", EncodeHello("own")}};
   StartCore({.seeds = {"n0", "n1"}, .cluster_id = "own"});
   EXPECT_EQ(PutKey(), Status::kOk);
 }
 
-// Open: the client gets the same replies as one whose first seed is right and whose second is down.
-TEST_F(ClusterIdTest, OutdatedSeedThatAnswersAloneIsNotBelieved) {
+TEST_F(ClusterIdTest, OutdatedSeedThatAnswersAloneIsNotBelievedWithAPinnedPassword) {
   const protocol::FrameHeader header{.type = FrameType::kError, .body_size = 1};
   std::string refusal(AsBytes(header));
   AppendFixed(refusal, protocol::ErrorCode::kWrongCluster);

@@ -473,6 +473,30 @@ TEST_F(CoreTest, TimestampsDoNotGoBackWithTheNodesClock) {
             kServerTimeMs + 30'000);
 }
 
+TEST_F(CoreTest, TimestampsFollowTheRepliesAfterAPauseUnlessThatIsRejected) {
+  WriteItem item{"b", "value"};
+  // Returns the timestamp of the attempt.
+  const auto answer_at_node_time = [&](Duration node_time, KeyStatus status,
+                                       std::string_view payload = {}) {
+    const RequestFrame request = WaitForRequest("n0");
+    std::string body(AsBytes(node_time.count()));
+    AppendFixed(body, protocol::ResultHeader{0, status, 0, static_cast<uint32_t>(payload.size())});
+    Deliver("n0",
+            SetFlags(EncodeFrame(FrameType::kResults, body.append(payload), request.header.tag, 1),
+                     protocol::kClockFlag));
+    return request.items.at(0).write_header.request.timestamp_ms;
+  };
+  for (const uint64_t expected_lead_ms : {0, 20'000, 20'000}) {
+    SubmitWrites({&item, 1});
+    EXPECT_EQ(answer_at_node_time(seconds(20), KeyStatus::kOk), kServerTimeMs + expected_lead_ms);
+  }
+  SubmitWrites({&item, 1});
+  answer_at_node_time(seconds(20), KeyStatus::kRequestIdRejected, AsBytes(kServerTimeMs));
+  answer_at_node_time(seconds(20) + milliseconds(1), KeyStatus::kOk);
+  SubmitWrites({&item, 1});
+  EXPECT_LT(answer_at_node_time(seconds(20), KeyStatus::kOk), kServerTimeMs + 100);
+}
+
 TEST_F(CoreTest, TimestampsFollowTheFastestNodesClock) {
   AdvanceTime(seconds(30));
   WriteItem item{"a", "value"};

@@ -114,6 +114,37 @@ TEST_F(FrozenClockTest, ReplyToAClaimHasATimeAfterItsArrival) {
   EXPECT_EQ(GetStatistic("clock_probes"), 2);
 }
 
+TEST_F(FrozenClockTest, ReportedTimeIncludesAPauseThatOnePeerHasShown) {
+  TestClient& client = Connect();
+  const auto read_lead = [&] {
+    client.Send(AddClockClaim(EncodeGets(1, {}), {}));
+    const Instant time(Duration(LoadFixed<uint64_t>(client.ReadFrame().body.data())));
+    return std::chrono::round<std::chrono::duration<int, std::deci>>(
+        time - server_process_->GetLoop(0).GetTime());
+  };
+  Duration peer_lead{};
+  const auto record_heartbeat = [&](Duration pause) {
+    const Instant now = server_process_->GetLoop(0).GetTime();
+    peer_lead += pause;
+    GetNode().leases.GetPeerClocks().RecordSample({kPeer, 1}, {now, now + peer_lead, now});
+  };
+  for (const auto& [pause, expected_lead] : std::initializer_list<std::pair<Duration, Duration>>{
+           {0ms, 0ms}, {400ms, 400ms}, {0ms, 400ms}, {2h, 1400ms}}) {
+    record_heartbeat(pause);
+    EXPECT_EQ(read_lead(), expected_lead);
+  }
+}
+
+TEST_F(FrozenClockTest, HandshakeRequestsTheTimeWithoutAClaim) {
+  TestClient& client = Connect();
+  client.Send(std::string(AsBytes(protocol::FrameHeader{.type = protocol::FrameType::kHello,
+                                                        .flags = protocol::kKeepAliveFlag})));
+  ASSERT_EQ(client.ReadFrame().header.type, protocol::FrameType::kHelloReply);
+  client.Send(EncodeGets(1, {"k"}));
+  EXPECT_NE(client.ReadFrame().header.flags & protocol::kClockFlag, 0);
+  EXPECT_EQ(GetStatistic("clock_probes"), 0);
+}
+
 TEST_F(FrozenClockTest, ConnectionThatBeginsAfterAPauseDoesNotUseAnEarlierLease) {
   ReadWithHeartbeats(Connect(), 10, 100ms);
   FreezeIsolatedNode(10s);

@@ -310,7 +310,41 @@ TEST_P(OneRebootTest, ClockAwaitsThePostponedPutOnEveryVoter) {
   EXPECT_THAT(GetLagMs(GetParam()), IsBetween(25'000, 25'100));
 }
 
+TEST_P(OneRebootTest, PutIsPostponedOnceThePartitionIsNoLongerBusy) {
+  RebootAfter([&] { SubmitPut(60'000); });
+  GetPartition(0).SetThrottled(true);
+  RunFor(2s);
+  GetPartition(0).SetThrottled(false);
+  RunFor(1s);
+  ASSERT_TRUE(Activate());
+  for (const NodeId node : {0, 1, 2}) {
+    EXPECT_THAT(GetLagMs(node), IsBetween(0, 150));
+    const uint64_t time_ms = GetSlotClocks(node).ReadClock(kTestSlot, GetTime()).GetTimeMs();
+    EXPECT_GE(GetLastExpiryTimeMs(node), time_ms + 56'900);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Leaders, OneRebootTest, testing::Values(0, 1));
+
+class RebootedLeaderTest : public OneRebootTest {};
+INSTANTIATE_TEST_SUITE_P(Leader, RebootedLeaderTest, testing::Values(0));
+
+TEST_P(RebootedLeaderTest, PutIsPostponedBeyondTheLimitOfClientWrites) {
+  RebootAfter([&] { SubmitPut(60'000); });
+  GetPartition(0).SetKeyLimit(100);
+  GetPartition(0).ReserveKeys(100);
+  RunFor(2s);
+  ASSERT_TRUE(Activate());
+  for (const NodeId node : {0, 1, 2}) EXPECT_THAT(GetLagMs(node), IsBetween(0, 150));
+}
+
+TEST_P(RebootedLeaderTest, FullLeaderKeepsTheLowerClockAndServes) {
+  RebootAfter([&] { SubmitPut(60'000); });
+  GetPartition(0).SetKeyLimit(0);
+  RunFor(2s);
+  ASSERT_TRUE(Activate());
+  EXPECT_THAT(GetLagMs(0), IsBetween(25'000, 25'100));
+}
 
 // Under a sanitizer, this also shows that no stamp overflows a clock.
 TEST_F(SlotTimeTest, StreamEntryNeedsAWholeAndValidStamp) {
