@@ -8,6 +8,9 @@
 
 **Fix.** It gives up the claim after half of its timeout, within 5 to 200 ms, and repeats those keys with a confirmation.
 
-**What remains.** A timeout below about 6 ms leaves no time for that. An earlier withdrawal would repeat the calls of a client that is merely slow.
+**Shorter timeouts.** A second independent model tester lost the same results with 2 and 4 ms, which leave no time for that. An earlier withdrawal would repeat the calls of a client that is merely slow.
+A call with a timeout below 10 ms now probes the idle replicas of its unverified results, after at most half of it. That discards no attempt, and costs a late call at most one empty request per node.
 
-**Test.** `ClockVerifierTest.ShortTimeoutKeepsTheResultOfALeaderWhoseWitnessIsSilent`.
+**Limit.** A result counts as answered only with its witness, so one that arrives just before the timeout can still be discarded.
+
+**Tests.** `ClockVerifierTest.ShortTimeoutKeepsTheResultOfALeaderWhoseWitnessIsSilent` and `TimeoutBelowARepetitionKeepsOnlyTheResultThatAProbeVerifies`.

@@ -101,7 +101,7 @@ struct ClockCheck {
   void Reset() {
     claim.reset();
     evidence.clear();
-    time = Instant::max();
+    time = early_probe_time = Instant::max();
     timeout_time.reset();
     has_revoked_results = false;
     plan = Plan::kReplies;
@@ -114,6 +114,7 @@ struct ClockCheck {
   std::vector<NodeId> answering_nodes;  // By item. kNoNode unless its result rests on `claim`.
   Instant time = Instant::max();        // Of the next ClockVerifier::ContinueCheck().
   std::optional<Instant> timeout_time;  // Set once all other replicas have been probed.
+  Instant early_probe_time = Instant::max();  // Of ClockVerifier::ProbeBeforeTimeout().
   bool has_revoked_results = false;
   Plan plan = Plan::kReplies;
 };

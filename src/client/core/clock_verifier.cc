@@ -72,6 +72,9 @@ void ClockVerifier::BeginCheck(Call& call, Instant now) {
     ++probing_call_count_;
     for (const Evidence& witness : added_witnesses) QueueProbe(call, *cluster_.links[witness.node]);
   }
+  if (const Duration timeout = call.deadline - now; timeout < 2 * kMinWithdrawalDelay) {
+    check.early_probe_time = now + std::min(timeout, delay_allowance_) / 2;
+  }
   check.offset = offset_;
   check.delay_allowance = delay_allowance_;
   check.answering_nodes.assign(call.GetItemCount(), kNoNode);
@@ -115,27 +118,49 @@ bool ClockVerifier::ContinueCheck(Call& call, Instant now) {
     return true;
   }
 
-  bool expects_reply = false;
-  NodeSet probed_nodes;
-  for (const ItemIndex index : ListItemIndexes(call)) {
-    if (!LacksWitness(call, index, witnesses)) continue;
-    for (const NodeId node : GetReplicas(call.GetSlot(index))) {
-      NodeLink* const link = cluster_.FindLink(node);
-      if (!HasClockSample(link) || node == check.answering_nodes[index]) continue;
-      expects_reply = true;
-      if (check.timeout_time || probed_nodes.Contains(node)) continue;
-      probed_nodes.Insert(node);
-      ranking_.RecordLateNode(node, call.start_time, call.hedge.delay);
+  const std::vector<NodeLink*> links = ListOtherReplicas(call, witnesses);
+  if (!check.timeout_time) {
+    for (NodeLink* const link : links) {
+      ranking_.RecordLateNode(link->GetNode(), call.start_time, call.hedge.delay);
       QueueProbe(call, *link);
     }
   }
   if (!check.timeout_time) check.timeout_time = now + kWitnessTimeout;
   check.time = *check.timeout_time;
-  if (expects_reply && now < check.time) return false;
+  if (!links.empty() && now < check.time) return false;
   SLOTKV_PROBE("client.clock_claim_withdrawn");
   RevokeUnverifiedResults(call);
   check.claim.reset();
   return true;
+}
+
+std::vector<NodeLink*> ClockVerifier::ListOtherReplicas(const Call& call,
+                                                        const NodeSet& witnesses) const {
+  std::vector<NodeLink*> links;
+  NodeSet nodes;
+  for (const ItemIndex index : ListItemIndexes(call)) {
+    if (!LacksWitness(call, index, witnesses)) continue;
+    for (const NodeId node : GetReplicas(call.GetSlot(index))) {
+      NodeLink* const link = cluster_.FindLink(node);
+      if (!HasClockSample(link) || node == call.clock_check.answering_nodes[index] ||
+          nodes.Contains(node)) {
+        continue;
+      }
+      nodes.Insert(node);
+      links.push_back(link);
+    }
+  }
+  return links;
+}
+
+void ClockVerifier::ProbeBeforeTimeout(Call& call) const {
+  ClockCheck& check = call.clock_check;
+  check.early_probe_time = Instant::max();
+  if (!check.claim || call.IsFinished() || ProvesClaim(call, *check.claim)) return;
+  const NodeSet witnesses = SelectWitnesses(check.evidence, *check.claim);
+  for (NodeLink* const link : ListOtherReplicas(call, witnesses)) {
+    if (!link->IsSilentSince(Instant::max())) QueueProbe(call, *link);
+  }
 }
 
 bool ClockVerifier::WithdrawUnprovenClaim(Call& call) const {

@@ -27,6 +27,8 @@ class ClockVerifier {
   static constexpr size_t kMaxProbingCallCount = 4;
   // If no other replica replies for this long, the get is repeated without a claim.
   static constexpr Duration kWitnessTimeout = std::chrono::milliseconds(50);
+  // An earlier WithdrawUnprovenClaim() would repeat the calls of a client that is merely slow.
+  static constexpr Duration kMinWithdrawalDelay = std::chrono::milliseconds(5);
 
   // Only this object changes LinkContext::send_clock_offset.
   ClockVerifier(const ClusterView& cluster, NodeRanking& ranking, LinkContext& context)
@@ -47,6 +49,9 @@ class ClockVerifier {
   // Queues more probes, or else revokes the unverified results and returns true. The caller then
   // routes those items again. Requires: VerifyResults() has failed under this routing table.
   bool ContinueCheck(Call& call, Instant now);
+  // For a call whose timeout is too short for a repetition. Probes the idle replicas of the
+  // unverified results, in case their planned witnesses never reply.
+  void ProbeBeforeTimeout(Call& call) const;
   // For a call whose other items may never finish. If it has unverified results, ends its claim and
   // returns true. The caller then routes all unfinished items again.
   bool WithdrawUnprovenClaim(Call& call) const;
@@ -80,6 +85,9 @@ class ClockVerifier {
   bool LacksWitness(const Call& call, ItemIndex index, const NodeSet& nodes) const;
   // Returns whether the evidence of `call` would verify all of its results under `claim`.
   bool ProvesClaim(const Call& call, const StartBound& claim) const;
+
+  // Returns the links to the replicas that could be witnesses of the results that lack one.
+  std::vector<NodeLink*> ListOtherReplicas(const Call& call, const NodeSet& witnesses) const;
 
   bool AsksOnlyLeaders(const Call& call) const;
   // Adds the replicas to be probed to `nodes`. Returns false if no item can get a witness.

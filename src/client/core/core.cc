@@ -41,7 +41,8 @@ bool Core::Submit(const Batch& batch, BatchObserver& observer) {
   RouteItems(call, now);
   if (call.IsGet()) clock_verifier_.BeginCheck(call, now);
   if (call.IsGet() && context_.may_hedge) idle_prober_.RecordGet(now);
-  ScheduleTimer(std::min({call.deadline, GetWithdrawalTime(call), call.hedge.time}));
+  ScheduleTimer(std::min({call.deadline, GetWithdrawalTime(call), call.hedge.time,
+                          call.clock_check.early_probe_time}));
   if (read_router_.TakeRefreshRequest(now)) RefreshFollowers();
   SendRequests(now);
   return true;
@@ -67,7 +68,7 @@ void Core::HandleTimers() {
     Call& call = *calls_[index];
     if (call.IsCatalogRequest()) RerouteCatalogRequest(call, now);
     ContinueClockCheck(call, now);
-    ScheduleTimer(call.clock_check.time);
+    ScheduleTimer(std::min(call.clock_check.time, call.clock_check.early_probe_time));
     if (now < GetWithdrawalTime(call)) ScheduleTimer(GetWithdrawalTime(call));
     if (now >= call.hedge.time) read_router_.HedgeGets(call, now);
     ScheduleTimer(call.hedge.time);
@@ -154,13 +155,13 @@ void Core::OnCallFinished(Call& call) {
 
 // The timeout discards unverified results, so half of it remains to repeat them.
 Instant Core::GetWithdrawalTime(const Call& call) {
-  constexpr Duration kMinDelay = std::chrono::milliseconds(5);
   if (!call.clock_check.claim) return call.start_time + kStallTime;
   const Duration timeout = std::max(call.deadline, call.start_time) - call.start_time;
-  return call.start_time + std::clamp(timeout / 2, kMinDelay, kStallTime);
+  return call.start_time + std::clamp(timeout / 2, ClockVerifier::kMinWithdrawalDelay, kStallTime);
 }
 
 void Core::ContinueClockCheck(Call& call, Instant now) {
+  if (now >= call.clock_check.early_probe_time) clock_verifier_.ProbeBeforeTimeout(call);
   const bool has_revoked_results =
       now >= call.clock_check.time
           ? clock_verifier_.ContinueCheck(call, now)

@@ -180,6 +180,22 @@ TEST_F(ClockVerifierTest, ShortTimeoutKeepsTheResultOfALeaderWhoseWitnessIsSilen
   EXPECT_EQ(items_[1].status, Status::kTimeout);
 }
 
+TEST_F(ClockVerifierTest, TimeoutBelowARepetitionKeepsOnlyTheResultThatAProbeVerifies) {
+  for (const bool has_paused : {false, true}) {
+    StartCore(3, FollowerReads::kOff);
+    if (has_paused) PauseWithNodes(1, 3s);
+    AnswerRequest(SubmitGets({0, 1}, 2ms).at(0));
+    const Requests probes = AdvanceTime(1ms);
+    ASSERT_THAT(probes, SizeIs(1));
+    EXPECT_EQ(probes[0].node, 2);
+    AnswerRequests(probes);
+    AdvanceTime(1ms);
+    ASSERT_TRUE(IsCallDone());
+    EXPECT_EQ(items_[0].status, has_paused ? Status::kTimeout : Status::kOk);
+    EXPECT_EQ(items_[1].status, Status::kTimeout);
+  }
+}
+
 TEST_F(ClockVerifierTest, ManyConcurrentGetsUseConfirmationsUnlessTheyAreLeaderless) {
   StartCore(3);
   std::vector<GetItem> items(2 * ClockVerifier::kMaxProbingCallCount, {.key = "b"});  // Of node 0.
