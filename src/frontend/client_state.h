@@ -29,8 +29,10 @@ struct ClientState {
   PasswordDigest password_digest{};
   bool allows_follower_reads = false;
   bool expects_keep_alive = false;
-  bool has_used_keys = false;      // It counts in NodeState::primary_pins.
-  bool is_in_transaction = false;  // Between MULTI and EXEC or DISCARD.
+  bool has_used_keys = false;                 // It counts in NodeState::primary_pins.
+  bool is_in_transaction = false;             // Between MULTI and EXEC or DISCARD.
+  size_t pipeline_bytes = 0;                  // The consumed input of the current pipeline.
+  Duration pipeline_pause = Duration::max();  // See Connection::TakePipelinePause().
   protocol::RespVersion resp_version = protocol::RespVersion::kResp2;
   std::string name;
   std::string library_name;

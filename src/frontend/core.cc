@@ -206,8 +206,8 @@ void Core::DrainPipelines() {
     for (const auto& connection : connections_) {
       is_drained &= connection->DrainPipeline(drain_time);
     }
-    has_drained_pipelines_ = is_drained;
-    if (!has_drained_pipelines_) drain_timer_->Start(Connection::kDrainPollInterval);
+    if (is_drained) has_drained_pipelines_ = true;
+    drain_timer_->Start(Connection::kDrainPollInterval);
   });
   drain_timer_->Start(Duration::zero());
 }

@@ -99,7 +99,7 @@ class alignas(kCacheLineBytes) Core {
   void RecordKeyUse(ClientState& client);
   void OnConnectionClosed(Connection& connection);
 
-  // The node is stopping. Polls Connection::DrainPipeline() until no connection needs more time.
+  // The node is stopping. Polls Connection::DrainPipeline() from now on.
   void DrainPipelines();
   bool IsStopping() const { return drain_timer_ != nullptr; }
   bool HasDrainedPipelines() const { return has_drained_pipelines_.load(); }  // Threads: all.

@@ -19,6 +19,8 @@ constexpr size_t kMaxRejectedConnectionCount = 128;
 // Per second. Health checks and the bulk commands' own lookups stay below it.
 constexpr uint64_t kMinServingLookupRate = 1000;
 constexpr Duration kStopPollInterval = std::chrono::milliseconds(2);
+// A stop that has waited this long for pipelines lets the other RESP clients go to another node.
+constexpr Duration kPortCloseDelay = std::chrono::seconds(1);
 // Every write ends within it, unless its core is stuck.
 constexpr Duration kStopTimeout = replication::kHoldTimeout + std::chrono::milliseconds(500);
 // After this long without a new map, a pending leader serves provisionally, and the old one does
@@ -85,6 +87,7 @@ class ClientPort final : public server::Frontend {
 
   void StopWrites(Callback<void()> on_done) override {
     on_writes_stopped_ = std::move(on_done);
+    port_close_time_ = loop_.GetTime() + kPortCloseDelay;
     stop_timer_ = loop_.CreateTimer([this] { PollStop(); });
     for (const auto& core : node_.cores) {
       loop_.Post(core->GetLoop().GetIndex(), [&core = *core] { core.DrainPipelines(); });
@@ -140,6 +143,9 @@ class ClientPort final : public server::Frontend {
         loop_.Post(core->GetLoop().GetIndex(),
                    [&core = *core] { core.GetWritePath().StopWrites(); });
       }
+    } else if (loop_.GetTime() >= port_close_time_ && !node_.is_port_closed) {
+      loop_.StopListening(node_.options.listen_address);
+      node_.is_port_closed = true;
     }
     stop_timer_->Start(kStopPollInterval);
   }
@@ -212,6 +218,7 @@ class ClientPort final : public server::Frontend {
   ConnectionPlacer placer_{node_.cores.size()};
   uint64_t reported_read_key_count_ = 0;  // As of the last ApplyLoadReport().
   Callback<void()> on_writes_stopped_;
+  Instant port_close_time_;
   std::optional<Instant> stop_deadline_;  // Set once the pipelines have drained.
   std::unique_ptr<io::Timer> stop_timer_;
   std::unique_ptr<io::Timer> redirect_timer_ = loop_.CreateTimer([this] { UpdateRedirectMap(); });

@@ -104,6 +104,8 @@ struct NodeState {
   CursorTable scan_cursors;
   std::atomic<uint64_t> next_slow_request_id{0};
   std::atomic<size_t> open_rejected_count{0};  // These are not in any core's connection count.
+  // The node is stopping and no longer listens, and only finishes the RESP pipelines in progress.
+  std::atomic<bool> is_port_closed{false};
   std::atomic<size_t> tunnel_count{0};  // Each counts as a connection, for the one to its target.
   alignas(kCacheLineBytes) ConfirmationRequest confirmation;
 

@@ -2,6 +2,7 @@
 // recognize a resend (docs/commands.md).
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <string_view>
 
@@ -20,12 +21,15 @@ enum class OriginKind : uint8_t {
       4,  // The client's host has the replies through `sequence`, and a later pipeline has begun.
   kListSummary = 5,  // Like kSummary, for only the writes of all kList origins.
   kList = 6,         // Its first 24 bytes are six short fingerprints.
+  kPipeline =
+      7,  // A pipeline that the connection may have in progress (docs/formats/replication.md).
 };
 
 // WriteOrigin::flags.
 inline constexpr uint8_t kHungUpFlag = 1;         // The client had already closed its side.
 inline constexpr uint8_t kVariableReplyFlag = 2;  // The type of the reply depends on the key.
 inline constexpr uint8_t kAcknowledgedFlag = 4;   // It also stands for OriginKind::kAcknowledged.
+inline constexpr uint8_t kFirstPipelineFlag = 8;  // It outdates the earlier kPipeline origins.
 
 struct WriteOrigin {
   static constexpr int kSlotShift = 50;
@@ -62,6 +66,28 @@ struct WriteOrigin {
   uint16_t silence = 0;
 };
 static_assert(sizeof(WriteOrigin) == 32);
+
+// Equal for pipelines from one client address that begin with the same writes.
+struct PipelineId {
+  static constexpr uint32_t kPrefixWriteCount = 16;
+
+  bool operator==(const PipelineId&) const = default;
+
+  uint32_t first_hash = 0;   // Of the first write.
+  uint32_t prefix_hash = 0;  // Of the first kPrefixWriteCount writes.
+};
+
+// The index of a write within its connection, and the writes with which a resend that contains it
+// may have begun. Indexes wrap around.
+struct WritePosition {
+  struct Start {
+    PipelineId id;
+    uint32_t index = 0;
+  };
+
+  uint32_t index = 0;
+  std::array<Start, 3> starts{};
+};
 
 // Calls `visit(origin)` for each whole WriteOrigin in `origins`.
 template <typename Visitor>

@@ -11,7 +11,6 @@ import pytest
 import redis
 
 from harness.bulk import import_client_package
-from harness.known_bugs import expect_known_bug, mark_known_bug
 from harness.programs import MIB, wait_until
 from harness.wire import encode_command
 from test_tls import open_tls_socket
@@ -231,7 +230,6 @@ def test_quit_over_tls_leaves_no_write_in_doubt(cluster, reads_until_end):
         assert client.set(key, "value")
 
 
-@mark_known_bug("a half-full resend guard forgets the acknowledged part of a pipeline", strict=True)
 def test_pipeline_above_the_capacity_of_the_guard_is_remembered_after_a_crash(cluster):
     [key] = start_cluster(cluster, memory=64 * MIB)
     write_count = 30_000
@@ -243,5 +241,4 @@ def test_pipeline_above_the_capacity_of_the_guard_is_remembered_after_a_crash(cl
         assert reader.read(len(OK) * write_count) == OK * write_count
         assert observer.delete(key) == 1
         cluster.kill_processes(RECEIVER)
-    with expect_known_bug():
-        assert execute_once(cluster, b"SET", key, b"value") == REFUSAL
+    assert execute_once(cluster, b"SET", key, b"value") == REFUSAL

@@ -42,3 +42,5 @@ they still took under 10 ms of simulated time. Moving those replies to a tempora
 A client or a fault can still end such a connection. A pipelining client that reads its replies at once and one that keeps them for a
 resend send the same packets, for any number of writes. To refuse the second's resend and accept the first's new writes, a server needs
 some bits for each write that it has ever answered. With bounded memory it must forget writes, refuse new ones, or stop serving pipelines.
+
+**Later.** That is wrong for a resend [from the start of the pipeline](long-pipeline-is-forgotten.md).

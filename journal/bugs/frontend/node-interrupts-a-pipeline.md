@@ -32,22 +32,29 @@ piece looked like a pipeline. A redis-py connection that has written is therefor
  After a failure, the whole last pipeline is in doubt, not its last two
 seconds.
 
-**Still open.** A half-full guard forgets acknowledged writes, so a longer pipeline is applied twice after a crash, a broken link, an
-eviction after 60 s, or a failure within a long reply. A client that sends more slowly than the node answers also looks like several
-pipelines.
+**Left open then.** A half-full guard forgot acknowledged writes, so a [longer pipeline](long-pipeline-is-forgotten.md) was applied twice after a
+crash, a broken link, an eviction after 60 s, or a failure within a long reply.
 
 **Tests.** `test_stopping_node_refuses_no_command_of_a_busy_asynchronous_client`,
 `test_stopping_node_answers_the_pipeline_in_progress`, `test_stopping_node_waits_for_a_slow_redis_py_client`,
  `test_answered_part_of_a_slow_pipeline_is_remembered` and
 `test_write_is_remembered_if_the_node_discards_later_commands`.
 
-## Open: two bugs of the graceful stop
+## Two bugs of the graceful stop
 
 An independent model tester of the last fix showed both with default settings and one SIGTERM.
 
-| Trigger | Result | Cause, by reading | Test, expected to fail |
+| Trigger | Result | Cause | Fix |
 |---|---|---|---|
-| A redis-py pipeline is still being sent after 3 s. | The node never sends its last refusals, and closes. The resend revived 100 of 100 deleted keys, as in 0.4.0. | Only `Connection::Advance()` writes refusals, and nothing schedules it when `ShedInput()` consumes a whole read. | `bug_stop_withholds_refusals` |
-| The node waits for a pipeline of 1.5 million writes. | Another client's `SET` hangs for 20 s, against 1.1 s in 0.4.0. | Drained connections stay open until the exit. | `bug_stop_blocks_other_clients` |
+| A redis-py pipeline is still being sent after 3 s. | The node never sent its last refusals, and closed. The resend revived 100 of 100 deleted keys, as in 0.4.0. | Only `Connection::Advance()` writes refusals, and nothing scheduled it when `ShedInput()` consumed a whole read. | Every read that leaves refusals schedules it. |
+| The node waits for a pipeline of 1.5 million writes. | Another client's `SET` hung for 20 s, against 1.1 s in 0.4.0. | Drained connections stayed open until the exit. | After 1 s the node stops listening, declines to be a primary, and closes them. |
 
-The second is a regression. The wait stays, because without it deleted keys return, which is worse.
+Closing only the drained connections would not do: a load balancer or a cluster client returns to a port that listens. They close together
+with the port, so to their clients it is the exit, and ioredis keeps the order that it keeps there.
+
+The guard now [recognizes the resend](long-pipeline-is-forgotten.md) of a pipeline that outlasts the wait. I kept the wait anyway. It tells the
+client exactly which writes have run, and it also protects a client whose resend does not begin with its pipeline.
+
+**Cost.** A stopping node accepts no new client, native ones included, from 1 s into such a wait.
+
+**Tests.** `StopTest`.

@@ -18,6 +18,8 @@ constexpr Duration kCloseInterval = 50ms;
 // How long a closing connection waits for its client, after its last reply.
 constexpr Duration kCloseTimeout = 5s;
 constexpr Duration kLingerPollInterval = 5ms;
+// A client that sends a pipeline in pieces makes none but the last shorter than this.
+constexpr size_t kMinPipelinePieceBytes = 512;
 // A client that has mostly sent nothing for this many polls is not blocked in sending a pipeline.
 constexpr uint8_t kDrainedIdlePollCount = 20;
 // Nor is one that sends less than kMinBufferingBytes in kBufferingInterval to a node that reads on.
@@ -79,6 +81,11 @@ void Connection::ReleaseOperation(Operation& operation) {
   core_.RecycleOperation(operation);
 }
 
+std::optional<Duration> Connection::TakePipelinePause() {
+  if (std::exchange(has_pipeline_write_, true)) return std::nullopt;
+  return std::exchange(client_.pipeline_pause, {});
+}
+
 // A proxy reads the reply of a client that has timed out, and closes its connection cleanly.
 void Connection::DetectClientTimeout() {
   if (!has_pipeline_write_ || !stream_->HasPeerHungUp() ||
@@ -104,7 +111,13 @@ bool Connection::DrainPipeline(Duration drain_time) {
     }
   }
   const size_t unsent_count = shedder_.GetRefusalCount() + stream_->GetOutputBytes();
-  if (!shedder_.IsPermanent() && (unsent_count == 0 || !has_pipeline_write_)) return true;
+  if (!shedder_.IsPermanent() && (unsent_count == 0 || !has_pipeline_write_)) {
+    // Its later writes would otherwise wait for the pipelines of other connections.
+    if (is_resp_ && IsOpen() && !HasOperations() && core_.GetNode().is_port_closed) {
+      CloseAfterReplies();
+    }
+    return true;
+  }
   if (drain_time >= (client_.IsRedisPy() ? kRedisPyDrainTimeout : kDrainTimeout)) return true;
   const size_t count = unsent_count + stream_->QueryUnacknowledgedBytes();
   if (std::exchange(undelivered_count_, count) != count ||
@@ -262,6 +275,7 @@ size_t Connection::OnReceive(std::string_view input) {
   if (GetStall() != Stall::kNone) session_->OnInputPaused();
   if (GetStall() == Stall::kFlashQueue || GetStall() == Stall::kTopology) core_.AddWaiter(*this);
   if (GetStall() == Stall::kBuffering) stream_->StartReadAhead();
+  if (shedder_.HasRefusals()) core_.Schedule(*this);
   core_.GetBalancer().RecordTask(load_);
   return consumed_bytes;
 }
@@ -294,8 +308,12 @@ size_t Connection::ProcessInput(std::string_view input) {
       stalled_bytes_ == 0 ? 0 : session_->ProcessInput(input.substr(0, stalled_bytes_));
   core_.GetRequestMonitor().FinishInput(*this, /*was_stalled=*/true);
   if (IsRunning() && input.size() > stalled_bytes_) {
-    arrival_time_ = stalled_bytes_ == 0 ? slice_time_ : core_.GetLoop().GetTime();
+    const Instant previous_time =
+        std::exchange(arrival_time_, stalled_bytes_ == 0 ? slice_time_ : core_.GetLoop().GetTime());
     if (HasSentAllReplies() && !shedder_.IsPermanent()) {
+      const bool may_continue = std::exchange(client_.pipeline_bytes, 0) >= kMinPipelinePieceBytes;
+      client_.pipeline_pause = std::max(
+          client_.pipeline_pause, may_continue ? arrival_time_ - previous_time : Duration::max());
       pipeline_start_time_ = arrival_time_;
       has_pipeline_write_ = false;
       is_drained_ |= core_.IsStopping() && CanDetectPipelineEnd();
@@ -312,6 +330,7 @@ size_t Connection::ProcessInput(std::string_view input) {
   if (IsRunning() && consumed_bytes < input.size()) {
     consumed_bytes += AdmitPartialRequest(input.substr(consumed_bytes));
   }
+  client_.pipeline_bytes += consumed_bytes;
   const bool is_streaming =
       (IsRunning() && consumed_bytes < input.size()) || stream_->HasPendingInput();
   is_awaiting_input_ = IsRunning() && !is_streaming;

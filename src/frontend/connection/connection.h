@@ -45,8 +45,9 @@ class Connection final : public RequestContext, private io::StreamHandler {
   // A *pipeline* begins with input that arrives when all earlier replies are sent. Its client may
   // read no reply until it has sent all of it, and resends all of it if the connection fails.
   Instant GetPipelineStartTime() const { return pipeline_start_time_; }
-  // Records that a RESP write starts. Returns whether it is the first of its pipeline.
-  bool RecordPipelineWrite() { return !std::exchange(has_pipeline_write_, true); }
+  // Records that a RESP write starts. For the first of a pipeline, it returns the longest pause of
+  // the input since the previous write, or Duration::max() if the client has awaited its replies.
+  std::optional<Duration> TakePipelinePause();
   // Returns whether the node is stopping, and has finished the last pipeline of this connection.
   bool IsDrained() const { return is_drained_; }
   // Returns whether the client may resend commands although its host acknowledges all output.
@@ -142,6 +143,7 @@ class Connection final : public RequestContext, private io::StreamHandler {
   void OnTimer();
 
   State state_ = State::kOpen;
+  bool is_resp_ = false;
   bool must_close_ = false;
   bool has_input_ended_ = false;
   bool has_output_ended_ = false;

@@ -40,6 +40,7 @@ bool Connection::StartSession(char first_byte) {
     session_ = std::make_unique<TunnelSession>(*this);
   } else {
     session_ = std::make_unique<RespSession>(*this);
+    is_resp_ = true;
   }
   if (!refusal.has_value()) return true;
   access.ReportTlsFailure(absl::UnauthenticatedError(

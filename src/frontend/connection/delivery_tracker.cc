@@ -10,6 +10,7 @@ namespace {
 
 using namespace std::chrono_literals;
 using replication::ClientLiveness;
+using replication::ConnectionReport;
 using replication::DeliveryReport;
 
 constexpr uint64_t ToNs(Duration duration) { return duration.count(); }
@@ -39,15 +40,16 @@ DeliveryTracker::DeliveryTracker(Core& core) : core_(core) {
   core.GetNode().context.write_sinks[core.GetLoop().GetIndex()]->SetDeliveryReporter(*this);
 }
 
-protocol::WriteOrigin DeliveryTracker::StartWrite(Connection& connection, SlotId slot,
-                                                  std::span<const std::string_view> arguments) {
+void DeliveryTracker::StartWrite(Connection& connection, PendingWrite& write,
+                                 std::span<const std::string_view> arguments) {
   const uint64_t id = GetConnectionId(connection);
   const io::Stream& stream = connection.GetStream();
   const auto [entry, is_new] = writers_.try_emplace(id);
   Writer& writer = entry->second;
   writer.last_sequence =
       std::max({writer.last_sequence + 1, writer.sent_sequence + 1, GetTimeNs()});
-  if (connection.RecordPipelineWrite()) writer.report.pipeline_sequence = writer.last_sequence;
+  const std::optional<Duration> pause = connection.TakePipelinePause();
+  if (pause) writer.report.pipeline_sequence = writer.last_sequence;
   if (is_new) {
     writer.connection = &connection;
     writer.report.connection_id = id;
@@ -65,13 +67,20 @@ protocol::WriteOrigin DeliveryTracker::StartWrite(Connection& connection, SlotId
   for (const std::string_view argument : arguments) {
     hash = ComputeChecksum(AsBytes(std::array{hash, ComputeChecksum(argument)}));
   }
-  return {.fingerprint = protocol::WriteOrigin::MakeFingerprint(slot, source_id, hash),
-          .connection_id = id,
-          .sequence = writer.last_sequence,
-          .node = core_.GetNode().options.node,
-          .core = core_.GetLoop().GetIndex(),
-          .flags = static_cast<uint8_t>(has_hung_up ? protocol::kHungUpFlag : 0),
-          .silence = MeasureSilence(writer)};
+  write.SetOrigin(
+      {.fingerprint = protocol::WriteOrigin::MakeFingerprint(write.slot, source_id, hash),
+       .connection_id = id,
+       .sequence = writer.last_sequence,
+       .node = core_.GetNode().options.node,
+       .core = core_.GetLoop().GetIndex(),
+       .flags = static_cast<uint8_t>(has_hung_up ? protocol::kHungUpFlag : 0),
+       .silence = MeasureSilence(writer)});
+  write.resp_position = writer.pipelines.AddWrite(write.write_origin, pause);
+}
+
+void DeliveryTracker::SkipCommands(Connection& connection, size_t count) {
+  const auto entry = writers_.find(GetConnectionId(connection));
+  if (entry != writers_.end()) entry->second.pipelines.SkipCommands(count);
 }
 
 bool DeliveryTracker::ShouldLinger(Connection& connection) {
@@ -105,11 +114,12 @@ void DeliveryTracker::RecordClose(Connection& connection) {
        writer.report.acknowledged_sequence >= writer.last_sequence) ||
       SLOTKV_PLANTED_BUG("forget_lost_connection");
   writer.report.liveness = is_delivered ? ClientLiveness::kClosed : ClientLiveness::kLost;
-  RecordEnd(writer.report);
+  RecordEnd(writer.BuildReport());
   for (const LoopIndex index : writer.former_cores) {
-    core_.GetLoop().Post(index, [&core = *core_.GetNode().cores[index], report = writer.report] {
-      core.GetDeliveryTracker().RecordEnd(report);
-    });
+    core_.GetLoop().Post(index,
+                         [&core = *core_.GetNode().cores[index], report = writer.BuildReport()] {
+                           core.GetDeliveryTracker().RecordEnd(report);
+                         });
   }
 }
 
@@ -148,13 +158,13 @@ LoopIndex DeliveryTracker::ReportDelivery(uint64_t connection_id, uint8_t flags,
       writer.prompt_end_time = now + kPromptTimeNs;
     }
     writer.connection->GetStream().SetPromptAcknowledgement(now < writer.prompt_end_time);
-    AppendFixed(reports, writer.report);
+    AppendFixed(reports, writer.BuildReport());
     return self;
   }
   if (const auto entry = next_cores_.find(connection_id); entry != next_cores_.end()) {
     return entry->second;
   }
-  DeliveryReport report{.connection_id = connection_id, .liveness = ClientLiveness::kLost};
+  ConnectionReport report{{.connection_id = connection_id, .liveness = ClientLiveness::kLost}};
   const uint64_t client_id = connection_id - core_.GetNode().connection_id_base;
   if (const auto entry = final_reports_.find(connection_id); entry != final_reports_.end()) {
     report = entry->second;
@@ -260,7 +270,7 @@ void DeliveryTracker::UpdateReport(Writer& writer) const {
   }
 }
 
-void DeliveryTracker::RecordEnd(const DeliveryReport& report) {
+void DeliveryTracker::RecordEnd(const ConnectionReport& report) {
   const uint64_t id_base = core_.GetNode().connection_id_base;
   next_cores_.erase(report.connection_id);
   if (report.liveness == ClientLiveness::kClosed &&

@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "frontend/connection/pipeline_history.h"
 #include "io/net/stream.h"
 #include "protocol/write_origin.h"
 #include "replication/resend/delivery_messages.h"
@@ -14,6 +15,7 @@ namespace slotkv::frontend {
 
 class Connection;
 class Core;
+struct PendingWrite;
 
 // Gives RESP writes their origins, and tells the replicas which of the replies have reached the
 // clients (docs/commands.md). It reads a socket's state only when it is asked. It forgets a
@@ -24,8 +26,10 @@ class DeliveryTracker final : public replication::DeliveryReporter {
   explicit DeliveryTracker(Core& core);
 
   // Call it once for each write command, in the order of the replies.
-  protocol::WriteOrigin StartWrite(Connection& connection, SlotId slot,
-                                   std::span<const std::string_view> arguments);
+  void StartWrite(Connection& connection, PendingWrite& write,
+                  std::span<const std::string_view> arguments);
+  // See PipelineHistory.
+  void SkipCommands(Connection& connection, size_t count);
 
   // Returns whether `connection`, which has sent all replies and is about to close, should wait for
   // their acknowledgement, or for the reset of a client that has not read them.
@@ -48,8 +52,11 @@ class DeliveryTracker final : public replication::DeliveryReporter {
  private:
   // Sequences and times are as in replication::DeliveryReport.
   struct Writer {
+    replication::ConnectionReport BuildReport() const { return {report, pipelines.BuildReports()}; }
+
     Connection* connection = nullptr;  // Null while it moves to this core.
     replication::DeliveryReport report;
+    PipelineHistory pipelines;
     uint64_t last_sequence = 0;
     // The replies through `sent_sequence` are acknowledged once `sent_offset` bytes are.
     uint64_t sent_sequence = 0;
@@ -76,12 +83,12 @@ class DeliveryTracker final : public replication::DeliveryReporter {
   uint16_t MeasureSilence(Writer& writer) const;
   void UpdateReport(Writer& writer) const;
   // Every core that has had the connection gets its final `report`.
-  void RecordEnd(const replication::DeliveryReport& report);
+  void RecordEnd(const replication::ConnectionReport& report);
 
   Core& core_;
   absl::flat_hash_map<uint64_t, Writer> writers_;
   absl::flat_hash_map<uint64_t, LoopIndex> next_cores_;  // Of the open connections that have left.
-  absl::flat_hash_map<uint64_t, replication::DeliveryReport> final_reports_;
+  absl::flat_hash_map<uint64_t, replication::ConnectionReport> final_reports_;
   std::deque<uint64_t> ended_ids_;  // Of `final_reports_`, oldest first.
   // An unknown connection with at most this ClientState::id may have been lost, and then forgotten.
   uint64_t max_forgotten_client_id_ = 0;

@@ -76,7 +76,9 @@ bool ForwardedSession::ExecuteRequest(std::string_view body, Instant now) {
 }
 
 std::optional<SlotRefusal> ForwardedSession::CheckSlot() {
-  if (header_.type == OperationType::kPrimarySearch) return std::nullopt;
+  if (header_.type == OperationType::kPrimarySearch) {
+    return core_.GetNode().is_port_closed ? std::optional(SlotRefusal{}) : std::nullopt;
+  }
   const SlotId slot = header_.slot;
   const SlotRoute route = core_.GetNode().context.read_gate.GetRoute(slot);
   if (route.kind == SlotRoute::Kind::kRedirect) {
@@ -119,6 +121,7 @@ void ForwardedSession::StartWrite(const ForwardedWrite& forwarded, Instant deadl
   write->mutations = {write->buffer.get(), StoreBytes(write->buffer.get(), source.mutations)};
   write->request = source.request;
   write->SetOrigin(forwarded.origin);
+  write->resp_position = source.resp_position;
   write->is_retry = source.is_retry;
   write->has_successor = source.has_successor;
   write->time_to_live_ms = source.time_to_live_ms;

@@ -56,6 +56,7 @@ WriteFields EncodeWriteFields(const replication::WriteOperation& operation) {
   ForwardedWrite write{operation, operation.conditional != nullptr};
   if (write.has_rule) write.rule = *operation.conditional;
   WriteFields fields{.request = operation.request,
+                     .position = operation.resp_position,
                      .time_to_live_ms = operation.time_to_live_ms,
                      .unix_expiry_time_ms = operation.unix_expiry_time_ms,
                      .expected_value_size = static_cast<uint32_t>(write.rule.expected_value.size()),
@@ -83,6 +84,7 @@ std::optional<ForwardedWrite> DecodeWrite(const ForwardedHeader& header, std::st
   write.rule.retention = fields.retention;
   write.rule.expected_value = reader.ReadBytes(fields.expected_value_size);
   write.origin = fields.origin;
+  write.operation.resp_position = fields.position;
   write.operation.slot = header.slot;
   write.operation.request = fields.request;
   write.operation.mutations = reader.GetRemainder();

@@ -38,6 +38,7 @@ static_assert(sizeof(ForwardedHeader) == 40);
 struct WriteFields {
   protocol::RequestId request;
   protocol::WriteOrigin origin;
+  protocol::WritePosition position;
   uint64_t time_to_live_ms = 0;
   uint64_t unix_expiry_time_ms = 0;
   uint32_t expected_value_size = 0;

@@ -29,6 +29,7 @@ void TrackTransaction(ClientState& client, std::string_view command_name) {
 size_t CommandShedder::DiscardCommands(Connection& connection, protocol::RespRequestParser& parser,
                                        std::string_view input) {
   protocol::RespCommand& command = connection.GetCore().GetCommand();
+  const size_t old_refusal_count = refusal_count_;
   size_t offset = 0;
   for (size_t step_count = 1; offset < input.size() && connection.IsRunning(); ++step_count) {
     const ParseResult result = parser.Parse(input.substr(offset), command);
@@ -49,6 +50,8 @@ size_t CommandShedder::DiscardCommands(Connection& connection, protocol::RespReq
     }
   }
   connection.GetCore().ShrinkCommand();
+  connection.GetCore().GetDeliveryTracker().SkipCommands(connection,
+                                                         refusal_count_ - old_refusal_count);
   return offset;
 }
 

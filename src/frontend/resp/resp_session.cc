@@ -421,6 +421,7 @@ PendingWrite* RespSession::StartWrite(WriteRequest request) {
     if (!GetRouter().AdmitCommand(slot)) return nullptr;
     request.reply_bytes = 0;  // The router reserves them.
   } else if (HasTimedOut(slot, /*is_write=*/true)) {
+    core_.GetDeliveryTracker().SkipCommands(connection_, 1);
     WriteError(FormatSlotError(KeyStatus::kUnavailable, slot, kNoNode));
     return nullptr;
   } else if (path.IsSlotHeld(slot, connection_) &&
@@ -431,8 +432,7 @@ PendingWrite* RespSession::StartWrite(WriteRequest request) {
   const size_t largest_write_bytes = std::max(GetLargestWriteBytes(), request.mutation_bytes);
   PendingWrite* const write = path.StartWrite(connection_, request);
   if (write == nullptr) return nullptr;
-  write->SetOrigin(
-      core_.GetDeliveryTracker().StartWrite(connection_, slot, core_.GetCommand().arguments));
+  core_.GetDeliveryTracker().StartWrite(connection_, *write, core_.GetCommand().arguments);
   QueueOperation(*write);
   largest_write_bytes_ = largest_write_bytes;
   if (request.is_forwarded) router_->AddCommand(*write);

@@ -115,6 +115,8 @@ class EventLoop {
 
   // Accepts TCP connections on `address` (HOST:PORT) until the loop stops.
   virtual absl::Status Listen(const std::string& address, Callback<void(Socket)> on_accept) = 0;
+  // Refuses all later connections to `address`, which Listen() was given.
+  virtual void StopListening(const std::string& address) = 0;
   // Output is buffered until the connection is established. A failure is reported by OnClose().
   virtual std::unique_ptr<Stream> Connect(const std::string& address, StreamHandler& handler) = 0;
   // Like Connect(), but neither end sends a packet above 1,280 bytes, the smallest MTU of IPv6.

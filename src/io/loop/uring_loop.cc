@@ -166,8 +166,16 @@ void UringLoop::Allocate(FileHandle file, uint64_t offset, uint64_t size, IoCall
 absl::Status UringLoop::Listen(const std::string& address, Callback<void(Socket)> on_accept) {
   absl::StatusOr<FileDescriptor> descriptor = UringListener::Bind(address);
   SLOTKV_RETURN_IF_ERROR(descriptor.status());
-  listeners_.emplace_back(*this, ring_, *std::move(descriptor), std::move(on_accept));
+  listeners_.emplace_back(
+      std::piecewise_construct, std::tie(address),
+      std::forward_as_tuple(*this, ring_, *std::move(descriptor), std::move(on_accept)));
   return absl::OkStatus();
+}
+
+void UringLoop::StopListening(const std::string& address) {
+  for (auto& [listen_address, listener] : listeners_) {
+    if (listen_address == address) listener.Stop();
+  }
 }
 
 std::unique_ptr<Stream> UringLoop::Connect(const std::string& address, StreamHandler& handler) {

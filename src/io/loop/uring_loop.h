@@ -42,6 +42,7 @@ class UringLoop final : public EventLoop, CompletionHandler {
   void Sync(FileHandle file, IoCallback on_done) override;
   void Allocate(FileHandle file, uint64_t offset, uint64_t size, IoCallback on_done) override;
   absl::Status Listen(const std::string& address, Callback<void(Socket)> on_accept) override;
+  void StopListening(const std::string& address) override;
   std::unique_ptr<Stream> Connect(const std::string& address, StreamHandler& handler) override;
   std::unique_ptr<Stream> ConnectWithSmallPackets(const std::string& address,
                                                   StreamHandler& handler) override;
@@ -85,7 +86,7 @@ class UringLoop final : public EventLoop, CompletionHandler {
   Ring ring_;
   DiskQueue disk_queue_{ring_};
   StreamContext stream_context_{scheduler_, ring_};
-  std::list<UringListener> listeners_;
+  std::list<std::pair<std::string, UringListener>> listeners_;  // With their addresses.
 };
 
 }  // namespace slotkv::io

@@ -49,11 +49,18 @@ UringListener::UringListener(EventLoop& loop, Ring& ring, FileDescriptor descrip
   StartPoll();
 }
 
+// A close would leave the socket open while the ring polls it.
+void UringListener::Stop() {
+  is_stopped_ = true;
+  shutdown(descriptor_.Get(), SHUT_RD);
+}
+
 void UringListener::StartPoll() {
   ring_.StartPoll(descriptor_.Get(), POLLIN, /*is_multishot=*/false, *this);
 }
 
 void UringListener::OnCompletion(int /*result*/, bool /*is_last*/) {
+  if (is_stopped_) return;
   FileDescriptor socket(accept4(descriptor_.Get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
   const int error = errno;
   if (!socket.IsValid() && error != EAGAIN && error != ECONNABORTED) {

@@ -18,6 +18,9 @@ class UringListener final : CompletionHandler {
   UringListener(EventLoop& loop, Ring& ring, FileDescriptor descriptor,
                 Callback<void(Socket)> on_accept);
 
+  // Refuses later connections, and resets those that it has yet to accept.
+  void Stop();
+
  private:
   void StartPoll();
   void OnCompletion(int result, bool is_last) override;
@@ -27,6 +30,7 @@ class UringListener final : CompletionHandler {
   Callback<void(Socket)> on_accept_;
   std::unique_ptr<Timer> retry_timer_;
   bool is_failing_ = false;
+  bool is_stopped_ = false;
 };
 
 }  // namespace slotkv::io

@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "io/peer/peer_transport.h"
+#include "protocol/write_origin.h"
 #include "replication/messages.h"
 
 namespace slotkv::replication {
@@ -23,7 +24,7 @@ struct ClockPause {
   uint64_t duration = 0;
 };
 
-// The payload of kDeliveryQuery is connection IDs, and that of kDeliveryReport is DeliveryReports.
+// The payload of kDeliveryQuery is connection IDs. That of kDeliveryReport is ConnectionReports.
 struct DeliveryMessage {
   MessageHeader header;
   io::PeerEndpoint requester;
@@ -55,13 +56,25 @@ struct DeliveryReport {
   uint64_t pipeline_sequence = 0;  // Of the first write of the last pipeline that has one.
 };
 
+// A pipeline that a connection may have in progress.
+struct PipelineReport {
+  protocol::PipelineId id;
+  uint64_t sequence = 0;  // Of its first write.
+  uint64_t write_count = 0;
+};
+using PipelineReports = std::array<PipelineReport, 4>;
+
+struct ConnectionReport : DeliveryReport {
+  PipelineReports pipelines{};  // All zero if the reporter has forgotten the connection.
+};
+
 // The frontend of one core. Threads: that core.
 class DeliveryReporter {
  public:
   virtual ~DeliveryReporter() = default;
 
-  // Appends a DeliveryReport to `reports`, unless the connection is between two cores. Returns the
-  // core to ask instead, or this one. `flags` are those of the query.
+  // Appends a ConnectionReport to `reports`, unless the connection is between two cores. Returns
+  // the core to ask instead, or this one. `flags` are those of the query.
   virtual LoopIndex ReportDelivery(uint64_t connection_id, uint8_t flags, std::string& reports) = 0;
   // Sends the first byte of the successful reply to the write `sequence`, if that is the next
   // output. A closed socket answers it with a reset.

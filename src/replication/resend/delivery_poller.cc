@@ -154,8 +154,8 @@ void DeliveryPoller::AnswerQuery(DeliveryMessage message, ByteReader ids) {
 
 void DeliveryPoller::ApplyReports(const DeliveryMessage& message, ByteReader reports) {
   const Instant now = core_.host.GetTime();
-  while (reports.GetRemainder().size() >= sizeof(DeliveryReport)) {
-    const auto report = reports.ReadFixed<DeliveryReport>();
+  while (reports.GetRemainder().size() >= sizeof(ConnectionReport)) {
+    const auto report = reports.ReadFixed<ConnectionReport>();
     const auto entry = table_.GetConnections().find(report.connection_id);
     if (entry == table_.GetConnections().end() || report.liveness > ClientLiveness::kLost ||
         std::max({report.report_time, report.alive_time, report.open_time,
@@ -164,6 +164,7 @@ void DeliveryPoller::ApplyReports(const DeliveryMessage& message, ByteReader rep
     }
     OriginConnection& connection = entry->second;
     table_.ApplyReport(connection, report);
+    table_.ApplyPipelines(connection, report, now);
     if (message.query_time < now - kMaxRoundTripTime || message.query_time > now) continue;
     const Instant report_time{Duration(report.report_time)};
     node_clocks_[message.reporter.node] = {message.query_time - report_time, message.pause};

@@ -7,6 +7,7 @@ namespace {
 
 using protocol::OriginKind;
 using protocol::WriteOrigin;
+using Pipeline = PipelineTable::Pipeline;
 
 // The settled records then take at most a quarter of the table.
 constexpr size_t kSweepCountPerRecord = 4;
@@ -52,6 +53,24 @@ WriteOrigin MakeAnonymous(WriteOrigin summary) {
   return summary;
 }
 
+// The sequence exceeds that of any write, so that only a clean close settles it in the log.
+WriteOrigin MakePipelineOrigin(const OriginConnection& connection, const Pipeline& pipeline,
+                               Instant now) {
+  const uint64_t write_count = std::min<uint64_t>(pipeline.write_count, INT32_MAX);
+  WriteOrigin origin =
+      MakeOrigin(connection, OriginKind::kPipeline,
+                 WriteOrigin::MakeFingerprint(0, connection.source, 0) | pipeline.id.first_hash,
+                 ~(write_count << 32 | pipeline.id.prefix_hash));
+  origin.silence =
+      std::clamp(now - pipeline.time, {}, kMinResendWindow) / WriteOrigin::kSilenceUnit;
+  // The rest of the resend must also match at the next leader.
+  if (pipeline.resend_index) {
+    origin.connection_id = ComputeChecksum(AsBytes(connection.id));
+    origin.node = kNoNode;
+  }
+  return origin;
+}
+
 }  // namespace
 
 Instant OriginTable::Record::GetTime(Instant now) const {
@@ -61,10 +80,13 @@ Instant OriginTable::Record::GetTime(Instant now) const {
 }
 
 OriginTable::OriginTable(size_t memory_bytes)
-    : capacity_(memory_bytes / 4 * 3 / kRecordBytes), filter_(memory_bytes / 4) {}
+    : capacity_(memory_bytes / 4 * 3 / kRecordBytes),
+      filter_(memory_bytes / 4),
+      pipelines_(std::max<size_t>(capacity_ / 32, 4)) {}
 
 size_t OriginTable::GetMaxUsage() const {
-  return capacity_ + kConnectionCost * (std::min(capacity_, kMaxBurstCount) + 1);
+  return capacity_ + kConnectionCost * (std::min(capacity_, kMaxBurstCount) + 1) +
+         (kPipelineCost + kConnectionCost) * pipelines_.GetCapacity();
 }
 
 OriginConnection& OriginTable::GetConnection(const WriteOrigin& origin) {
@@ -90,6 +112,8 @@ void OriginTable::AddOrigin(const WriteOrigin& origin, uint32_t ordinal, Instant
   }
   if (origin.kind == OriginKind::kWrite) {
     AddRecord(origin, {.ordinal = ordinal}, now);
+  } else if (origin.kind == OriginKind::kPipeline) {
+    AddPipeline(origin, now);
   } else if (origin.kind == OriginKind::kList) {
     for (const uint32_t fingerprint : LoadFixed<FingerprintList>(AsBytes(origin).data())) {
       filter_.AddShortFingerprint(fingerprint);
@@ -129,6 +153,105 @@ void OriginTable::AddRecord(const WriteOrigin& origin, Record record, Instant no
   record.sequence = origin.sequence;
   record.time_ms = now.time_since_epoch() / std::chrono::milliseconds(1);
   connection.reference_count += records_.insert(record).second ? 1 : 0;
+}
+
+void OriginTable::AddPipeline(const WriteOrigin& origin, Instant now) {
+  const uint64_t id = origin.connection_id;
+  if ((origin.flags & protocol::kFirstPipelineFlag) != 0) {
+    pipelines_.RemovePipelines(id, [](const Pipeline&) { return true; });
+  }
+  if (!HasRoomForConnection(id)) return;
+  const protocol::PipelineId pipeline_id{static_cast<uint32_t>(origin.fingerprint),
+                                         static_cast<uint32_t>(~origin.sequence)};
+  // With a sequence of zero, it counts as partly settled.
+  pipelines_.AddPipeline(id, {{pipeline_id, 0, ~origin.sequence >> 32},
+                              now - origin.silence * WriteOrigin::kSilenceUnit});
+  if (pipelines_.GetPipelines(id).empty()) return;
+  OriginConnection& connection = GetConnection(origin);
+  connection.write_time = now;
+  connection.has_had_pipeline = true;
+}
+
+void OriginTable::ApplyPipelines(OriginConnection& connection, const ConnectionReport& report,
+                                 Instant now) {
+  if (report.pipelines.front().write_count == 0 ||
+      report.report_time < connection.pipeline_report_time) {
+    return;
+  }
+  // The reports about an ended connection are all equal, and must not restore a claimed pipeline.
+  connection.pipeline_report_time = connection.HasEnded() ? UINT64_MAX : report.report_time;
+  pipelines_.RemovePipelines(connection.id,
+                             [](const Pipeline& pipeline) { return !pipeline.resend_index; });
+  for (const PipelineReport& pipeline : report.pipelines) {
+    pipelines_.AddPipeline(connection.id, {pipeline, now});
+  }
+  connection.has_had_pipeline |= !pipelines_.GetPipelines(connection.id).empty();
+}
+
+void OriginTable::ExpirePipelines(const OriginConnection& connection, Instant now) {
+  pipelines_.RemovePipelines(connection.id, [&](const Pipeline& pipeline) {
+    return connection.liveness == ClientLiveness::kClosed ||
+           now >= std::min(pipeline.time + kMinResendWindow, connection.write_time + kResendWindow);
+  });
+}
+
+std::vector<OriginTable::Match> OriginTable::FindPipelineMatches(
+    const WriteOrigin& origin, const protocol::WritePosition& position, Instant now) {
+  std::vector<Match> matches;
+  pipelines_.VisitMatches(position, [&](uint64_t id, Pipeline& pipeline, uint32_t start_index) {
+    OriginConnection& connection = connections_.at(id);
+    if (id == origin.connection_id ? pipeline.resend_index != start_index
+                                   : pipeline.sequence > connection.settled_sequence ||
+                                         connection.liveness == ClientLiveness::kClosed) {
+      return;
+    }
+    pipeline.time = std::max(pipeline.time, now);  // A resend can outlast the window.
+    matches.push_back(
+        {connection, origin.fingerprint, 0, connection.acknowledged_sequence + 1, Instant::min()});
+  });
+  return matches;
+}
+
+void OriginTable::ClaimPipelines(const WriteOrigin& origin, const protocol::WritePosition& position,
+                                 const OriginConnection& connection, Instant now) {
+  std::vector<Pipeline> claims;
+  pipelines_.VisitMatches(position, [&](uint64_t id, Pipeline& pipeline, uint32_t start_index) {
+    if (id != connection.id || id == origin.connection_id ||
+        pipeline.sequence > connection.settled_sequence) {
+      return;
+    }
+    claims.push_back({{pipeline.id, 0, pipeline.write_count}, now, start_index});
+  });
+  for (const Pipeline& claim : claims) {
+    pipelines_.RemovePipelines(connection.id,
+                               [&](const Pipeline& pipeline) { return pipeline.id == claim.id; });
+    pipelines_.AddPipeline(origin.connection_id, claim);
+    GetConnection(origin).write_time = now;
+  }
+}
+
+std::string OriginTable::EncodePipelines(size_t max_bytes, Instant now) const {
+  std::vector<WriteOrigin> origins;
+  for (const auto& [id, pipelines] : pipelines_.GetPipelines()) {
+    for (const Pipeline& pipeline : pipelines) {
+      origins.push_back(MakePipelineOrigin(connections_.at(id), pipeline, now));
+    }
+  }
+  std::ranges::stable_sort(origins, {}, &WriteOrigin::sequence);
+  origins.resize(std::min(origins.size(), max_bytes / sizeof(WriteOrigin)));
+  std::string bytes;
+  for (const WriteOrigin& origin : origins) AppendFixed(bytes, origin);
+  return bytes;
+}
+
+void OriginTable::AppendPipelines(std::string& origins, const OriginConnection& connection,
+                                  Instant now) const {
+  WriteOrigin first = MakePipelineOrigin(connection, {}, now);
+  first.flags = protocol::kFirstPipelineFlag;
+  AppendFixed(origins, first);
+  for (const Pipeline& pipeline : pipelines_.GetPipelines(connection.id)) {
+    AppendFixed(origins, MakePipelineOrigin(connection, pipeline, now));
+  }
 }
 
 bool OriginTable::HasRoomForConnection(uint64_t id) const {
@@ -281,7 +404,8 @@ std::string OriginTable::CarryOrigins(absl::FunctionRef<bool(SlotId)> includes_s
 
 std::string OriginTable::EncodeOrigins(std::vector<const Record*>& records, OriginKind summary_kind,
                                        SlotId slot, size_t max_bytes, Instant now) const {
-  const size_t max_count = std::max<size_t>(max_bytes / sizeof(WriteOrigin), 4);
+  std::string origins = EncodePipelines(max_bytes / 4, now);
+  const size_t max_count = std::max<size_t>((max_bytes - origins.size()) / sizeof(WriteOrigin), 4);
   const size_t max_summary_count = max_count / 4;
   const size_t max_record_count = max_count - max_summary_count;
   const auto is_acknowledged = [&](const Record* record) {
@@ -347,7 +471,6 @@ std::string OriginTable::EncodeOrigins(std::vector<const Record*>& records, Orig
     extend_summary(record.connection_id, record.sequence, now);
   }
 
-  std::string origins;
   if (uses_lists && !summaries.empty()) {
     AppendLists(origins, fingerprints);
     summary_kind = OriginKind::kListSummary;
@@ -376,11 +499,14 @@ std::string OriginTable::FinishInterval(Instant now) {
   std::string settlements;
   std::string acknowledgements;
   bool has_summary = false;
+  min_busy_count_ = ComputeMinBusyCount();
   for (auto& [id, connection] : connections_) {
     if (now >= connection.summary_time + kMinResendWindow) {
       Settle(connection, connection.summarized_sequence);
     }
     has_summary |= connection.HasSummary();
+    ExpirePipelines(connection, now);
+    const size_t old_bytes = settlements.size() + acknowledgements.size();
     if (std::exchange(connection.is_settlement_unsaved, false)) {
       AppendFixed(settlements,
                   MakeOrigin(connection, OriginKind::kSettled, 0, connection.settled_sequence));
@@ -394,9 +520,14 @@ std::string OriginTable::FinishInterval(Instant now) {
                   MakeOrigin(connection, OriginKind::kAcknowledged,
                              WriteOrigin::MakeFingerprint(0, connection.source, 0), sequence));
     }
+    // Both let a recovery drop writes, which only their pipelines then stand for.
+    if (connection.has_had_pipeline && settlements.size() + acknowledgements.size() > old_bytes) {
+      AppendPipelines(acknowledgements, connection, now);
+    }
   }
-  std::erase_if(connections_, [](const auto& entry) {
-    return entry.second.reference_count == 0 && !entry.second.HasSummary();
+  std::erase_if(connections_, [this](const auto& entry) {
+    return entry.second.reference_count == 0 && !entry.second.HasSummary() &&
+           pipelines_.GetPipelines(entry.first).empty();
   });
   if (!has_summary) filter_.Clear();
   if (now >= expiry_sweep_time_) {
@@ -404,6 +535,21 @@ std::string OriginTable::FinishInterval(Instant now) {
     unswept_count_ = records_.size();
   }
   return settlements + acknowledgements;
+}
+
+size_t OriginTable::ComputeMinBusyCount() const {
+  std::array<size_t, 33> usages{};  // By the bit width of a connection's record count.
+  for (const auto& [id, connection] : connections_) {
+    usages[std::bit_width(connection.reference_count)] +=
+        connection.reference_count + kConnectionCost;
+  }
+  size_t usage = usages.front();
+  size_t count = 1;
+  for (size_t width = 1; count < capacity_ / 8; ++width, count *= 2) {
+    usage += usages[width];
+    if (usage > capacity_ / 4) break;
+  }
+  return count;
 }
 
 bool OriginTable::ContinueSweep(Instant now) {
@@ -421,7 +567,10 @@ void OriginTable::SweepRecords(size_t count, Instant now) {
     OriginConnection& connection = connections_.at(record->connection_id);
     if (is_nearly_full || (is_half_full && !connection.HasEnded() &&
                            connection.reference_count > kProtectedRecordCount)) {
-      Settle(connection, connection.acknowledged_sequence);
+      const bool keeps_last_pipeline =
+          connection.reference_count < (is_nearly_full ? min_busy_count_ : capacity_ / 8);
+      Settle(connection,
+             keeps_last_pipeline ? connection.answered_sequence : connection.acknowledged_sequence);
     }
     if (now - record->GetTime(now) > (is_nearly_full ? kMinResendWindow : kResendWindow)) {
       Settle(connection, record->sequence);

@@ -10,6 +10,7 @@
 #include "protocol/write_origin.h"
 #include "replication/resend/delivery_messages.h"
 #include "replication/resend/fingerprint_filter.h"
+#include "replication/resend/pipeline_table.h"
 
 namespace slotkv::replication {
 
@@ -27,16 +28,18 @@ struct OriginConnection {
   io::PeerEndpoint reporter;  // Without a node, the connection stands for any number of others.
   uint16_t source = 0;        // See protocol::WriteOrigin::GetSource().
   bool is_settlement_unsaved = false;
+  bool has_had_pipeline = false;
   bool is_requested = false;     // For DeliveryPoller, as are the times below.
   bool is_awaited = false;       // Another connection's write waits for the requested report.
   uint32_t reference_count = 0;  // Its records, and the queues of its parked writes.
   ClientLiveness liveness = ClientLiveness::kOpen;
   uint64_t acknowledged_sequence = 0;
-  uint64_t answered_sequence = 0;    // The same, but before the client's last pipeline.
-  uint64_t saved_sequence = 0;       // The log has an `answered_sequence` of this value.
-  uint64_t last_sequence = 0;        // Of its records.
-  uint64_t settled_sequence = 0;     // The writes through it are forgotten.
-  uint64_t summarized_sequence = 0;  // Of the last write that is only in the filter.
+  uint64_t answered_sequence = 0;     // The same, but before the client's last pipeline.
+  uint64_t saved_sequence = 0;        // The log has an `answered_sequence` of this value.
+  uint64_t last_sequence = 0;         // Of its records.
+  uint64_t settled_sequence = 0;      // The writes through it are forgotten.
+  uint64_t summarized_sequence = 0;   // Of the last write that is only in the filter.
+  uint64_t pipeline_report_time = 0;  // Of the report that has set its pipelines.
   Instant summary_time;
   Instant write_time;  // When its last write was added.
   Instant poll_time;
@@ -54,15 +57,17 @@ struct OriginConnection {
 
 // The RESP writes of one core's slots whose replies may not have been delivered. A write is
 // *settled*, and forgotten, once its client has consumed the reply or the window has passed. Under
-// memory pressure, an acknowledgement by the client's host suffices. A write that still does not
+// memory pressure, an acknowledgement by the client's host suffices, last of all for the
+// final pipeline of a connection with few writes. A write that still does not
 // fit is *summarized*: its connection then stands for every fingerprint of its address in a filter.
+// A client may resend a settled write with the rest of its pipeline, which a PipelineTable detects.
 class OriginTable {
  public:
   // The oldest unsettled write of one connection that equals another connection's write.
   struct Match {
     OriginConnection& connection;
     uint64_t fingerprint;
-    uint64_t sequence;  // Zero for a summary.
+    uint64_t sequence;  // Zero for a summary or a pipeline.
     // Lower bounds for the oldest such write whose reply is unacknowledged: its sequence, and when
     // it was added.
     uint64_t unacknowledged_sequence = 0;
@@ -72,7 +77,10 @@ class OriginTable {
   explicit OriginTable(size_t memory_bytes);
 
   size_t GetCapacity() const { return capacity_; }  // In records, like GetUsage().
-  size_t GetUsage() const { return records_.size() + kConnectionCost * connections_.size(); }
+  size_t GetUsage() const {
+    return records_.size() + kPipelineCost * pipelines_.GetCount() +
+           kConnectionCost * connections_.size();
+  }
   size_t GetMaxUsage() const;  // Without the connections that only have parked writes.
   std::map<uint64_t, OriginConnection>& GetConnections() { return connections_; }
   // The result may exceed the capacity, and is valid until FinishInterval().
@@ -81,6 +89,7 @@ class OriginTable {
   // `ordinal` is at most that of the log segment that will hold `origin`.
   void AddOrigin(const protocol::WriteOrigin& origin, uint32_t ordinal, Instant now);
   void ApplyReport(OriginConnection& connection, const DeliveryReport& report);
+  void ApplyPipelines(OriginConnection& connection, const ConnectionReport& report, Instant now);
 
   // Returns false only if no connection has the write of `origin`.
   bool MayContain(const protocol::WriteOrigin& origin) const;
@@ -92,6 +101,14 @@ class OriginTable {
   // lost too, the next resend matches `origin`.
   void RecordRefusal(const protocol::WriteOrigin& origin, const Match& match, Instant now);
   bool HasRefusal(const protocol::WriteOrigin& origin) const;
+
+  // Returns the other connections that have a partly settled pipeline which the write may repeat.
+  // It includes the write's own connection if ClaimPipelines() was called for the same resend.
+  std::vector<Match> FindPipelineMatches(const protocol::WriteOrigin& origin,
+                                         const protocol::WritePosition& position, Instant now);
+  // Like RecordRefusal(), for the pipelines of `connection` that the write may repeat.
+  void ClaimPipelines(const protocol::WriteOrigin& origin, const protocol::WritePosition& position,
+                      const OriginConnection& connection, Instant now);
 
   // Both encode at most `max_bytes` of unsettled writes for AddOrigin(): those of `slot`, or those
   // of the slots of `includes_slot` that only log segments below `min_ordinal` hold. The latter are
@@ -121,11 +138,20 @@ class OriginTable {
   };
   static constexpr size_t kRecordBytes = 2 * sizeof(Record);  // A B-tree node can be half empty.
   static constexpr size_t kConnectionCost = 3;
+  static constexpr size_t kPipelineCost = 2;
 
   void AddRecord(const protocol::WriteOrigin& origin, Record record, Instant now);
   void AddSummary(protocol::WriteOrigin origin, Instant now);
+  void AddPipeline(const protocol::WriteOrigin& origin, Instant now);
+  void ExpirePipelines(const OriginConnection& connection, Instant now);
+  // Returns the origins of the longest pipelines, in at most `max_bytes`.
+  std::string EncodePipelines(size_t max_bytes, Instant now) const;
+  // Appends origins that replace all pipelines of `connection` in the log.
+  void AppendPipelines(std::string& origins, const OriginConnection& connection, Instant now) const;
   bool HasRoomForConnection(uint64_t id) const;
   void Settle(OriginConnection& connection, uint64_t sequence);
+  // Returns a record count such that the connections with fewer take a quarter of the table at most.
+  size_t ComputeMinBusyCount() const;
   void SweepRecords(size_t count, Instant now);
   bool VisitRecords(uint64_t fingerprint, uint64_t excluded_id,
                     absl::FunctionRef<bool(const Match&)> visit);
@@ -137,10 +163,12 @@ class OriginTable {
   absl::btree_set<Record> records_;  // Includes settled ones until the sweep reaches them.
   std::map<uint64_t, OriginConnection> connections_;
   FingerprintFilter filter_;
+  PipelineTable pipelines_;
   uint64_t overflow_connection_id_ = 0;  // Stands for the connections that did not fit.
   Record sweep_cursor_;
   size_t unswept_count_ = 0;
   size_t added_count_ = 0;
+  size_t min_busy_count_ = 0;  // As of the last FinishInterval().
   Instant expiry_sweep_time_;
 };
 

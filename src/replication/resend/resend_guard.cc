@@ -62,6 +62,10 @@ bool ResendGuard::IsUnrelated(const WriteOperation& operation) {
       GetArrivalTime(operation) - kMinClientTimeout > send_time) {
     return false;
   }
+  if (!table_.FindPipelineMatches(origin, operation.resp_position, GetArrivalTime(operation))
+           .empty()) {
+    return false;
+  }
   if (!table_.MayContain(origin)) return true;
   bool has_match = table_.HasRefusal(origin);
   table_.VisitMatches(origin, /*includes_ineffective=*/true, [&](const OriginTable::Match&) {
@@ -97,7 +101,10 @@ WriteDecision ResendGuard::CheckWrite(Replica& replica, const WriteOperation& op
     if (finding.evidence == Evidence::kInDoubt) {
       SLOTKV_PROBE("resend.write_refused");
       store_.GetRecentWrites().AddWrite(origin, now);  // Another attempt may still be in transit.
-      if (finding.match) table_.RecordRefusal(origin, *finding.match, now);
+      if (finding.match) {
+        table_.ClaimPipelines(origin, operation.resp_position, finding.match->connection, now);
+        table_.RecordRefusal(origin, *finding.match, now);
+      }
       return {Action::kFinish, finding.refusal};
     }
   }
@@ -124,13 +131,21 @@ ResendGuard::Finding ResendGuard::ExamineWrite(const WriteOperation& operation, 
   // A probe starts only once the write is known to be no resend. The connections of its matches may
   // now be waiting for that probe.
   const bool has_probe = HasProbe(operation);
-  table_.VisitMatches(origin, effect == WriteEffect::kChange, [&](const OriginTable::Match& match) {
-    if (has_probe) return false;
-    const Evidence evidence = AwaitReport(match.connection, CheckForResend(write, match), now);
+  bool is_done = has_probe;
+  const auto check_match = [&](const OriginTable::Match& match) {
+    if (is_done) return false;
+    const Evidence evidence =
+        &match.connection == &connection
+            ? Evidence::kInDoubt
+            : AwaitReport(match.connection, CheckForResend(write, match), now);
     finding.evidence = std::max(finding.evidence, evidence);
     if (evidence == Evidence::kInDoubt) finding.match.emplace(match);
-    return evidence == Evidence::kDistinct || (evidence == Evidence::kIncomplete && !stops_early);
-  });
+    is_done = evidence == Evidence::kInDoubt || (evidence == Evidence::kIncomplete && stops_early);
+    return !is_done;
+  };
+  table_.VisitMatches(origin, effect == WriteEffect::kChange, check_match);
+  std::ranges::for_each(table_.FindPipelineMatches(origin, operation.resp_position, now),
+                        check_match);
   if (finding.evidence == Evidence::kUnprobed && (has_probe || !HasVariableReply(operation)))
     return AwaitProbe(operation, now);
   // Once this write is appended, the others that wait beside it need a recent report about it.

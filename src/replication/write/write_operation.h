@@ -53,6 +53,7 @@ struct WriteOperation {
   protocol::RowUpdate update;
   uint64_t catalog_checks = 0;  // The item's flags within protocol::kCatalogCheckMask.
   const protocol::WriteOrigin* resp_origin = nullptr;  // Null for a native write.
+  protocol::WritePosition resp_position;
   Instant client_deadline = Instant::max();  // From then on it is refused instead of appended.
   // The replicator replaces the expiry time in `mutations`, which must then be writable, by a slot
   // time. It computes that from the first of these two that is not zero. If both are, it first

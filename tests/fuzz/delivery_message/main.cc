@@ -63,7 +63,7 @@ class FuzzedCore final : testing::NiceMock<MockHost>, io::PeerLink, DeliveryRepo
   bool IsResponsive() const override { return true; }
 
   LoopIndex ReportDelivery(uint64_t id, uint8_t /*flags*/, std::string& reports) override {
-    if (id % kCoreCount == 0) AppendFixed(reports, DeliveryReport{id});
+    if (id % kCoreCount == 0) AppendFixed(reports, ConnectionReport{{id}});
     return id % kCoreCount;
   }
   void ProbeClient(uint64_t /*id*/, uint64_t sequence, uint8_t /*flags*/) override {

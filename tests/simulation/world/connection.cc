@@ -178,7 +178,7 @@ void Connection::DropEndpoints(const Machine& machine) {
 
 bool Connection::Accept() {
   const auto position = network_.listeners_.find({server_.machine_.GetIndex(), port_});
-  if (position == network_.listeners_.end()) return false;
+  if (position == network_.listeners_.end() || position->second.is_stopped) return false;
   Network::Listener& listener = position->second;
   auto socket = std::make_unique<SimulatedSocket>(EndpointHandle(&server_, {shared_from_this()}));
   listener.events->ScheduleOnce(0ns, [&listener, socket = std::move(socket)]() mutable {

@@ -63,6 +63,10 @@ bool Network::AddListener(const Machine& machine, uint16_t port, EventGroup& eve
       .second;
 }
 
+void Network::StopListener(const Machine& machine, uint16_t port) {
+  listeners_.at({machine.GetIndex(), port}).is_stopped = true;
+}
+
 void Network::RemoveListeners(const EventGroup& events) {
   std::erase_if(listeners_, [&](const auto& entry) { return entry.second.events == &events; });
 }

@@ -69,6 +69,7 @@ class Network {
   // Returns false if `port` is in use. The listener ends when `events` stop.
   bool AddListener(const Machine& machine, uint16_t port, EventGroup& events,
                    AcceptCallback on_accept);
+  void StopListener(const Machine& machine, uint16_t port);
   void RemoveListeners(const EventGroup& events);
   // Closes the sockets of `machine` without notifying their peers.
   void DropSockets(const Machine& machine);
@@ -80,6 +81,7 @@ class Network {
   struct Listener {
     EventGroup* events;
     AcceptCallback on_accept;
+    bool is_stopped = false;
   };
 
   std::vector<Connection*> SelectConnections(const Machine& machine, double probability);

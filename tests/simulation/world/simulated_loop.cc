@@ -160,6 +160,11 @@ absl::Status SimulatedLoop::Listen(const std::string& address,
       fmt::format("cannot listen on {}: Address already in use", address));
 }
 
+void SimulatedLoop::StopListening(const std::string& address) {
+  if (!events_.IsStopped())
+    machine_.GetNetwork().StopListener(machine_, ParseAddress(address).value().port);
+}
+
 std::unique_ptr<io::Stream> SimulatedLoop::Connect(const std::string& address,
                                                    io::StreamHandler& handler) {
   auto socket = std::make_unique<SimulatedSocket>(EndpointHandle());

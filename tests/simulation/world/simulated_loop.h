@@ -34,6 +34,7 @@ class SimulatedLoop final : public io::EventLoop {
   void Allocate(io::FileHandle file, uint64_t offset, uint64_t size,
                 io::IoCallback on_done) override;
   absl::Status Listen(const std::string& address, Callback<void(io::Socket)> on_accept) override;
+  void StopListening(const std::string& address) override;
   std::unique_ptr<io::Stream> Connect(const std::string& address,
                                       io::StreamHandler& handler) override;
   // The simulated network has no MTU.

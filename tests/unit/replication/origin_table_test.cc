@@ -93,6 +93,25 @@ TEST_F(OriginTableTest, BusyConnectionDoesNotDisplaceTheUnreadReplyOfAnother) {
   EXPECT_TRUE(Remembers(table_, 0));
 }
 
+TEST_F(OriginTableTest, BurstsOfOtherConnectionsDoNotDisplaceAShortPipeline) {
+  for (const uint64_t write_count : {1, 10, 50}) {
+    table_ = OriginTable(64 * kKiB);
+    for (uint64_t index = 1; index <= write_count; ++index) {
+      table_.AddOrigin(MakeWrite(index, 1, index), 0, kStartTime);
+    }
+    ApplyReport({.connection_id = 1, .acknowledged_sequence = write_count, .pipeline_sequence = 1});
+    for (uint64_t index = 100; index < 20 * table_.GetCapacity(); ++index) {
+      table_.AddOrigin(MakeWrite(index, 2, index), 0, kStartTime);
+      if (index % 400 != 0) continue;
+      ApplyReport({.connection_id = 2, .acknowledged_sequence = index});
+      table_.FinishInterval(kStartTime);
+    }
+    for (uint64_t index = 1; index <= write_count; ++index) {
+      ASSERT_TRUE(Remembers(table_, index)) << index << " of " << write_count;
+    }
+  }
+}
+
 TEST_F(OriginTableTest, FullTableAndItsExportsLoseNoUnacknowledgedWrite) {
   for (const uint64_t connection_count : {1, 10, 5000}) {
     SCOPED_TRACE(connection_count);

@@ -1,0 +1,69 @@
+#include "replication/resend/pipeline_table.h"
+
+#include <algorithm>
+
+namespace slotkv::replication {
+namespace {
+
+constexpr uint32_t kMinLongWriteCount = 1024;
+
+}  // namespace
+
+std::span<const PipelineTable::Pipeline> PipelineTable::GetPipelines(uint64_t connection_id) const {
+  const auto entry = pipelines_.find(connection_id);
+  return entry == pipelines_.end() ? std::span<const Pipeline>() : entry->second;
+}
+
+void PipelineTable::AddPipeline(uint64_t connection_id, const Pipeline& pipeline) {
+  if (pipeline.write_count <= protocol::PipelineId::kPrefixWriteCount) return;
+  Pipeline merged = pipeline;
+  RemovePipelines(connection_id, [&](const Pipeline& other) {
+    if (other.id != pipeline.id || other.resend_index != pipeline.resend_index) return false;
+    merged.sequence = std::min(merged.sequence, other.sequence);
+    merged.write_count = std::max(merged.write_count, other.write_count);
+    merged.time = std::max(merged.time, other.time);
+    return true;
+  });
+  const bool is_short = merged.write_count < kMinLongWriteCount && !merged.resend_index;
+  if (count_ >= (is_short ? capacity_ / 2 : capacity_)) return;
+  pipelines_[connection_id].push_back(merged);
+  index_.emplace(merged.id.first_hash, connection_id);
+  ++count_;
+}
+
+void PipelineTable::RemovePipelines(uint64_t connection_id,
+                                    absl::FunctionRef<bool(const Pipeline&)> should_remove) {
+  const auto entry = pipelines_.find(connection_id);
+  if (entry == pipelines_.end()) return;
+  std::vector<Pipeline>& pipelines = entry->second;
+  const size_t removed_count = std::erase_if(pipelines, [&](const Pipeline& pipeline) {
+    if (!should_remove(pipeline)) return false;
+    index_.erase({pipeline.id.first_hash, connection_id});
+    return true;
+  });
+  if (removed_count == 0) return;
+  count_ -= removed_count;
+  for (const Pipeline& pipeline : pipelines) index_.emplace(pipeline.id.first_hash, connection_id);
+  if (pipelines.empty()) pipelines_.erase(entry);
+}
+
+void PipelineTable::VisitMatches(
+    const protocol::WritePosition& position,
+    absl::FunctionRef<void(uint64_t connection_id, Pipeline&, uint32_t start_index)> visit) {
+  for (const auto& [id, start_index] : position.starts) {
+    const uint32_t offset = position.index - start_index;
+    for (auto entry = index_.lower_bound({id.first_hash, 0});
+         entry != index_.end() && entry->first == id.first_hash; ++entry) {
+      for (Pipeline& pipeline : pipelines_.at(entry->second)) {
+        const bool has_equal_start = offset < protocol::PipelineId::kPrefixWriteCount
+                                         ? pipeline.id.first_hash == id.first_hash
+                                         : pipeline.id == id;
+        if (has_equal_start && offset < pipeline.write_count) {
+          visit(entry->second, pipeline, start_index);
+        }
+      }
+    }
+  }
+}
+
+}  // namespace slotkv::replication

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/functional/function_ref.h>
+
+#include <map>
+#include <span>
+#include <vector>
+
+#include "replication/resend/delivery_messages.h"
+
+namespace slotkv::replication {
+
+// The pipelines that the connections of an OriginTable may have in progress. A client resends a
+// pipeline from its start, so the start and the length stand for any number of its writes.
+class PipelineTable {
+ public:
+  struct Pipeline : PipelineReport {
+    Instant time;  // When its connection was last open, or a write has matched it.
+    // Set if it is another connection's pipeline, whose resend begins at this write index.
+    std::optional<uint32_t> resend_index;
+  };
+
+  // A pipeline that exceeds `capacity` is dropped, and a short one already at half of it.
+  explicit PipelineTable(size_t capacity) : capacity_(capacity) {}
+
+  size_t GetCapacity() const { return capacity_; }
+  size_t GetCount() const { return count_; }
+  const std::map<uint64_t, std::vector<Pipeline>>& GetPipelines() const { return pipelines_; }
+  std::span<const Pipeline> GetPipelines(uint64_t connection_id) const;
+
+  void AddPipeline(uint64_t connection_id, const Pipeline& pipeline);
+  void RemovePipelines(uint64_t connection_id,
+                       absl::FunctionRef<bool(const Pipeline&)> should_remove);
+  // Calls `visit` for each pipeline that has a write at the offset of `position` from an equal
+  // start, with the index of that start. It must not add or remove one.
+  void VisitMatches(
+      const protocol::WritePosition& position,
+      absl::FunctionRef<void(uint64_t connection_id, Pipeline&, uint32_t start_index)> visit);
+
+ private:
+  size_t capacity_;
+  size_t count_ = 0;
+  std::map<uint64_t, std::vector<Pipeline>> pipelines_;   // By connection ID.
+  absl::btree_set<std::pair<uint32_t, uint64_t>> index_;  // First hashes and connection IDs.
+};
+
+}  // namespace slotkv::replication
