@@ -193,6 +193,7 @@ void CommandRouter::FinishCommand(Operation& operation) {
   operation.is_done = true;
   operation.is_queued = false;
   connection_.RecordRemoteResult(core_.GetLoop().GetTime());
+  core_.GetRequestMonitor().RecordForwardedCommand(operation);
   size_t value_bytes = 0;
   if (IsKeyRead(operation.type)) {
     const auto& read = static_cast<const PendingRead&>(operation);

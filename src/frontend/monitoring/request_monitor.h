@@ -52,6 +52,9 @@ class RequestMonitor {
   // These two ignore a redirected operation.
   void RecordRead(const PendingRead& read);
   void RecordWrite(const WritePart& write, Instant now);
+  // These two are for results from another node, whose histograms count them.
+  void RecordForwardedCommand(const Operation& operation);
+  void RecordFetchedKeys(RequestContext& context, size_t key_count, std::string_view first_key);
 
   const RequestStats& GetStats() const { return stats_; }  // Threads: all.
   SlowLog& GetSlowLog() { return slow_log_; }

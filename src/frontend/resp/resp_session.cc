@@ -538,7 +538,10 @@ size_t RespSession::ExecuteStage(size_t begin_offset) {
     ++index;
   }
   if (barrier_ != nullptr) path.RequestExpiries(index - 1, count);
-  forwarded_count += ConsumeFetchedKeys(index);
+  if (const size_t fetched_count = ConsumeFetchedKeys(index); fetched_count > 0) {
+    core_.GetRequestMonitor().RecordFetchedKeys(connection_, fetched_count, stage.lookups[0].key);
+    forwarded_count += fetched_count;
+  }
   if (multi_read_ == nullptr) core_.GetStats().command_count.Add(index);
   core_.GetStats().read_key_count.Add(index - forwarded_count);
   stage.size = 0;

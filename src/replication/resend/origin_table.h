@@ -150,7 +150,8 @@ class OriginTable {
   void AppendPipelines(std::string& origins, const OriginConnection& connection, Instant now) const;
   bool HasRoomForConnection(uint64_t id) const;
   void Settle(OriginConnection& connection, uint64_t sequence);
-  // Returns a record count such that the connections with fewer take a quarter of the table at most.
+  // Returns a record count such that the connections with fewer take a quarter of the table at
+  // most.
   size_t ComputeMinBusyCount() const;
   void SweepRecords(size_t count, Instant now);
   bool VisitRecords(uint64_t fingerprint, uint64_t excluded_id,

@@ -71,6 +71,34 @@ TEST_F(ForwardingTest, AnswersDirectAndForwardedCommandsInOrder) {
   EXPECT_EQ(GetStatistic("forwarded_commands"), 9);
 }
 
+class ForwardingSlowLogTest : public FrontendTest {
+ protected:
+  ForwardingSlowLogTest() {
+    options_.resp_topology = server::RespTopology::kSingle;
+    options_.slow_request_threshold = 10ms;
+    GetPeerNode();
+  }
+};
+
+TEST_F(ForwardingSlowLogTest, ListsTheCommandsThatHaveAwaitedTheirLeader) {
+  for (const char* const key : {"a", "b"}) GetNode().SetRoute(key, RouteKind::kRedirect);
+  TestClient& client = Connect();
+  for (const char* const command : {"SET a 1\r\n", "GET a\r\n", "MGET a b\r\n"}) {
+    client.Send(command);  // It opens the link.
+    client.ReadReply();
+    EXPECT_EQ(client.Execute({"SLOWLOG", "RESET"}), "+OK\r\n");
+    client.Send(command);
+    client.ReadReply();
+    EXPECT_EQ(client.Execute({"SLOWLOG", "LEN"}), ":0\r\n");
+    peer_process_->Pause();
+    client.Send(command);
+    world_.RunFor(50ms);
+    peer_process_->Resume();
+    client.ReadReply();
+    EXPECT_THAT(client.Execute({"SLOWLOG", "GET"}), HasSubstr("cause: forwarding")) << command;
+  }
+}
+
 class ForwardingConfirmationTest : public FrontendTest {
  protected:
   ForwardingConfirmationTest() {
