@@ -61,6 +61,7 @@ class ResendTrial {
       WaitUntil([&] { return writer.HasEnded() || writer.SendCommands(); }, "room in the socket");
     }
     WaitUntil([&] { return writer.HasEnded() || writer.ReceiveReplies(); }, "every reply");
+    pipeline_.erase(pipeline_.begin());  // The guard would recognize a resend from the start.
     if (writer.HasEnded()) Resend();
     CheckThatKeysAreAbsent();
   }
@@ -154,8 +155,6 @@ class ResendTrial {
       ScriptedConnection unread(client_, DrawServer().GetMachine());
       unread.QueueCommands({{"PING"}});
       WaitUntil([&] { return unread.ReceiveReplies(); }, "PING");
-      // A tiny guard would take the acknowledgement of a refusal for its delivery.
-      if (IsGuardTiny()) network_.PartitionOneWay(last_server_->GetMachine(), client_);
       unread.QueueCommands(pipeline_);
       WaitUntil([&] { return unread.SendCommands(); }, "room in the socket");
       network_.PartitionOneWay(last_server_->GetMachine(), client_);
