@@ -11,6 +11,7 @@ import tarfile
 
 import pytest
 
+from harness.known_bugs import expect_known_bug, mark_known_bug
 from harness.programs import MIB
 from released_rows import build_rows, check_rows, extract_cluster, get_archive_path, write_rows
 
@@ -214,3 +215,19 @@ def test_foreign_file_without_long_keys_is_not_served_after_the_upgrade(cluster)
     cluster.run_local("start")
     cluster.wait_until_settled()
     check_rows(cluster.connect_to_cluster(), build_rows("0.2.0"))
+
+
+@mark_known_bug("two equal foreign files have the bytes of two healthy replicas")
+def test_foreign_file_on_two_nodes_is_not_served_after_the_upgrade(cluster):
+    """The third node has lost its partitions, so none of its logs is the longest."""
+    extract_cluster(cluster, "0.2.0")
+    for path in cluster.get_data_directory(0).glob("partition-*.data"):
+        path.unlink()
+    for node in (1, 2):
+        with tarfile.open(FOREIGN_FILE_ARCHIVE) as archive:
+            archive.extractall(cluster.get_data_directory(node))
+    cluster.run_local("start")
+    client = cluster.connect_to_cluster()
+    values = [client.get(key) for key in build_rows("0.2.0")]
+    with expect_known_bug():
+        assert b"foreign" not in values

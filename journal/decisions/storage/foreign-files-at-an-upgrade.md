@@ -48,3 +48,22 @@ The first start from format 1 or 2 reads every record once. That was not measure
 keys in 16,384 slots, recovers in about 0.1 s. The process keeps 24 bytes for each position, plus a map entry for each slot. Format 3 pays nothing.
 
 A file of another node of the same cluster is no longer set aside as a whole. The scan finds keys that the index lacks, and those slots take copies.
+
+## Proof that two foreign files cannot be detected
+
+In releases 0.1.0 and 0.2.0, only the digests of long keys in a partition file depend on `identity.json`. The salt is drawn at random, and is stored nowhere else. The stored map and etcd have
+epochs, which two clusters share if they had the same faults, and no position or checksum of a log. So a file without long keys is a possible file of every cluster with those epochs.
+
+Let cluster X and cluster Y have equal epochs, and let nodes 1 and 2 of X get Y's files. Compare that with a cluster that has X's identities and maps, and got Y's writes without any mistake.
+
+| Node 0 of X | The same bytes and messages occur if | The nodes must then |
+|---|---|---|
+| has Y's file too | nothing has failed | serve Y's values |
+| is down, or has an empty disk | one machine has failed | serve Y's values, or an acknowledged write does not survive one failure |
+| has shorter logs | it was down while the later writes replaced or deleted its keys | serve Y's values, for the same reason |
+| has other contents at an equal position | its own file is the foreign one | rebuild it from its peers, as [the formats](../../../docs/formats.md#missing-and-foreign-files) promise |
+
+An algorithm sees only those bytes and messages, so one that is right on the right-hand side is wrong on the left. Only the last row leaves a choice: every upgrade could wait for all
+three replicas, and stop at a contradiction. That was not built. It makes one foreign file, and one node that is down, an outage, and leaves the other three rows.
+
+`test_foreign_file_on_two_nodes_is_not_served_after_the_upgrade` is expected to fail. Files of later formats name their directory, so only this one upgrade is affected.
