@@ -29,7 +29,7 @@ enum class StreamItemType : uint8_t {
   kSlotEntries = 3,  // The argument is the first sequence.
   kLogEntries = 4,   // The argument is an address in the log, and the list a slot bitmap.
   // The result is a token. It is zero if the node refuses the hold, or the hold had ended before.
-  kHoldWrites = 5,
+  kHoldWrites = 5,     // The argument is for how many nanoseconds the client has tried to cut.
   kReleaseWrites = 6,  // The argument of this type and the next is the token.
   kEndCut = 7,
 };

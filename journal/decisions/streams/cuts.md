@@ -37,5 +37,14 @@ The node issues the token. With an ID from the client, a delayed duplicate of a 
 
 ## What remains
 
-- A node that is always over about 10 ms late fails every attempt under writes. No design that limits waits to 20 ms and trusts no clock avoids that.
-- A node has one cut at a time, so a client that cuts continuously can starve others' cuts, though not writers.
+- A node that is always over about 10 ms late fails every attempt under writes. No design that limits waits to 20 ms and trusts no clock avoids that for every delay; see below.
+- A node has one cut at a time. [The longest wait goes first](../../bugs/backups/continuous-cuts-starve-others.md), and nodes believe the wait that a client states.
+
+## Why a late node cannot be tolerated
+
+Let S be the late node and F another. Without clocks, F may admit an omitted write only after a message has told it that S admits no further included write. Otherwise a client could finish the
+omitted write on F, and then start an included one on S. The same holds with S and F exchanged. Each node thus holds from before it sends its message until after it receives the other's, so
+the two holds add up to at least one round trip between them. A round trip of over 40 ms therefore breaks the promise of 20 ms on one of them.
+
+The present protocol needs a round trip of under 18 ms from the client. Sending the holds at staggered times could at best double that, and was not built. Longer holds would end the timeouts, but
+would give up the bound on writes, which a dump should not do by itself.

@@ -25,8 +25,8 @@ CutResult DescribeFailedSlot(const PositionItem& item) {
 class CutAttempt {
  public:
   // `items` has the result of a read of each slot, which names its leader.
-  CutAttempt(const StreamCaller& caller, std::vector<PositionItem> items)
-      : caller_(caller), initial_items_(std::move(items)) {
+  CutAttempt(const StreamCaller& caller, std::vector<PositionItem> items, Duration wait_duration)
+      : caller_(caller), wait_duration_(wait_duration), initial_items_(std::move(items)) {
     for (const PositionItem& item : initial_items_)
       leaders_[item.position.node].slot = item.position.slot;
   }
@@ -57,8 +57,10 @@ class CutAttempt {
     std::vector<StreamRequest> requests;
     requests.reserve(leaders_.size());
     for (const auto& [node, leader] : leaders_) {
+      const uint64_t argument =
+          type == StreamItemType::kHoldWrites ? wait_duration_.count() : leader.token;
       requests.push_back(
-          caller_.MakeRequest(node, {.type = type, .slot = leader.slot, .argument = leader.token}));
+          caller_.MakeRequest(node, {.type = type, .slot = leader.slot, .argument = argument}));
     }
     caller_.ExecuteRound(requests);
     RecordSlowestReply(requests);
@@ -125,6 +127,7 @@ class CutAttempt {
   }
 
   const StreamCaller& caller_;
+  const Duration wait_duration_;  // Since the first attempt began.
   std::vector<PositionItem> initial_items_;
   std::map<NodeId, Leader> leaders_;
   std::pair<Duration, NodeId> slowest_reply_{};
@@ -136,6 +139,7 @@ class CutAttempt {
 CutResult TakeCut(Client& client, Client::Timeout timeout) {
   const StreamCaller caller(client, {}, timeout);
   client::RandomSource random(client.CreateWriteId().nonce);
+  const Instant call_time = caller.GetTime();
   CutResult result;
   for (size_t attempt_count = 1;; ++attempt_count) {
     std::vector<PositionItem> items(client::BatchAccess::GetSlotCount(client));
@@ -146,7 +150,7 @@ CutResult TakeCut(Client& client, Client::Timeout timeout) {
     CutResult attempt_result = failed_item ? DescribeFailedSlot(*failed_item) : CutResult{};
     Duration hold_duration{};
     if (failed_item == nullptr) {
-      CutAttempt attempt(caller, std::move(items));
+      CutAttempt attempt(caller, std::move(items), start_time - call_time);
       attempt_result = attempt.Run();
       hold_duration = attempt.GetHoldDuration();
     }

@@ -70,7 +70,8 @@ uint64_t StreamPath::ControlCut(const protocol::StreamItemHeader& header) {
   replication::CutGate& gate = core_.GetNode().context.read_gate.GetCutGate();
   const Instant now = core_.GetLoop().GetTime();
   if (header.type == StreamItemType::kHoldWrites) {
-    const std::optional<replication::CutGate::Serial> serial = gate.HoldWrites(now);
+    const std::optional<replication::CutGate::Serial> serial =
+        gate.HoldWrites(now, header.argument);
     return serial ? MakeCutToken(core_, *serial) : 0;
   }
   const replication::CutGate::Serial serial = GetCutSerial(core_, header.argument);

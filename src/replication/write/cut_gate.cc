@@ -13,7 +13,10 @@ constexpr Duration kMaxCutDuration = std::chrono::seconds(30);
 
 }  // namespace
 
-std::optional<CutGate::Serial> CutGate::HoldWrites(Instant now) {
+std::optional<CutGate::Serial> CutGate::HoldWrites(Instant now, uint64_t priority) {
+  if (priority < min_priority_.load() && now < min_priority_end_time_.load()) return std::nullopt;
+  min_priority_.store(priority);
+  min_priority_end_time_.store(now + kExclusiveDuration);
   Instant next_hold_time = next_hold_time_.load();
   if ((now < next_hold_time && !SLOTKV_PLANTED_BUG("cut_without_interval")) ||
       !next_hold_time_.compare_exchange_strong(next_hold_time, now + kExclusiveDuration)) {
@@ -21,12 +24,16 @@ std::optional<CutGate::Serial> CutGate::HoldWrites(Instant now) {
     return std::nullopt;
   }
   const Serial serial = hold_count_.fetch_add(1) % INT32_MAX + 1;
+  holder_priority_.store(priority);
   hold_time_.store(now);
   state_.store({serial, Phase::kHolding});
   return serial;
 }
 
 bool CutGate::ReleaseWrites(Serial serial, Instant now) {
+  if (uint64_t priority = holder_priority_.load(); state_.load().serial == serial) {
+    min_priority_.compare_exchange_strong(priority, 0);
+  }
   if (SLOTKV_PLANTED_BUG("cut_ignores_hold_timeout")) {
     ChangePhase(serial, Phase::kIdle, Phase::kReleased);
   }

@@ -21,8 +21,10 @@ class CutGate {
   static constexpr size_t kMemoryBytes = kSlotCount * sizeof(uint64_t);
 
   // Threads: any, for these three.
-  // Returns nullopt if another cut is in progress, or the previous hold is too recent.
-  std::optional<Serial> HoldWrites(Instant now);
+  // Returns nullopt if another cut is in progress, the previous hold is too recent, or a client
+  // with a higher `priority` has recently asked and not yet released a hold. All nodes therefore
+  // prefer the same client.
+  std::optional<Serial> HoldWrites(Instant now, uint64_t priority);
   // Returns whether no write was admitted between the hold and the first such call.
   bool ReleaseWrites(Serial serial, Instant now);
   void EndCut(Serial serial, Instant now);
@@ -60,6 +62,10 @@ class CutGate {
   std::atomic<Instant> hold_time_{Instant::min()};
   std::atomic<Instant> interval_end_time_{Instant::min()};  // Of the interval after the last hold.
   std::atomic<Instant> next_hold_time_{Instant::min()};
+  // A race between cores changes only which client is next.
+  std::atomic<uint64_t> holder_priority_{0};
+  std::atomic<uint64_t> min_priority_{0};
+  std::atomic<Instant> min_priority_end_time_{Instant::min()};
   OnDemandArray<SlotRecord> records_{kSlotCount};
 };
 

@@ -70,6 +70,20 @@ class TestCluster {
     ASSERT_TRUE(context_.world.RunUntil([this] { return !coordinator_.IsRunning(); }, 1h));
   }
 
+  // Runs `function` in a loop on a second client while the first one runs `main_function`.
+  void RunBesideLoop(std::function<void(Client&)> function,
+                     std::function<void(Client&)> main_function) {
+    bool is_done = false;
+    BlockingClient competitor(context_, history_, "competitor");
+    competitor.Start([&](Client& client) {
+      while (!is_done) function(client);
+    });
+    RunFor(100ms);
+    RunClient(std::move(main_function));
+    is_done = true;
+    ASSERT_TRUE(context_.world.RunUntil([&] { return !competitor.IsRunning(); }, 1h));
+  }
+
   // Asks each node for a hold, like a coordinator that fails afterwards.
   void HoldAllWrites(Client& client) {
     const client::StreamCaller caller(client, {}, {});
@@ -163,6 +177,37 @@ TEST(CutTest, SucceedsAfterAFailedCoordinator) {
     cluster.HoldAllWrites(client);
     EXPECT_THAT(TakeCut(client, 1s).message, HasSubstr("is busy with other cuts"));
     EXPECT_EQ(TakeCut(client).status, Status::kOk);
+  });
+}
+
+TEST(CutTest, ContinuousHoldsDoNotStarveAnotherClient) {
+  TestCluster cluster(3);
+  const auto hold_writes = [&](Client& client) {
+    cluster.HoldAllWrites(client);
+    client::BatchAccess::SleepUntil(client, cluster.GetTime() + 1ms);
+  };
+  cluster.RunBesideLoop(hold_writes, [](Client& client) {
+    for (int count = 0; count < 3; ++count) EXPECT_EQ(TakeCut(client, 3s).status, Status::kOk);
+  });
+}
+
+TEST(CutTest, TwoClientsThatCutContinuouslyBothSucceed) {
+  TestCluster cluster(3);
+  const auto take_cut = [](Client& client) { EXPECT_EQ(TakeCut(client, 1s).status, Status::kOk); };
+  cluster.RunBesideLoop(take_cut, [&](Client& client) {
+    for (int count = 0; count < 100; ++count) take_cut(client);
+  });
+}
+
+TEST(CutTest, ClientThatStopsWaitingDelaysOthersOnlyBriefly) {
+  TestCluster cluster(3);
+  cluster.RunClient([&](Client& client) {
+    const client::StreamCaller caller(client, {}, {});
+    std::array requests = {
+        caller.MakeRequest(0, {.type = StreamItemType::kHoldWrites, .argument = UINT64_MAX})};
+    caller.ExecuteRound(requests);
+    EXPECT_EQ(TakeCut(client, 3s).status, Status::kOk);
+    EXPECT_EQ(TakeCut(client, 100ms).status, Status::kOk);
   });
 }
 
