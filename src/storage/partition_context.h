@@ -35,6 +35,8 @@ struct PartitionEnvironment {
   io::FileHandle file;
   const std::atomic<bool>& is_size_stored;  // The layout file has `geometry.segment_count`.
   uint32_t read_alignment;                  // Of `file`. At most `geometry.write_block_bytes`.
+  // Clients fill only this many, so that an empty node with equal settings can take over the data.
+  uint32_t leader_segment_count;
 };
 
 // What all components of one partition share. Threads: the owner core only.

@@ -77,7 +77,8 @@ class LogStore final : public Store {
           PartitionEnvironment{i, *loops[core], device_->GetScheduler(core),
                                index_->GetPartition(i), segment_domain_, options.digest_secret,
                                options.hash_secret, geometry, plan_.partition, files[i],
-                               is_size_stored_, file_system.GetReadAlignment(files[i])},
+                               is_size_stored_, file_system.GetReadAlignment(files[i]),
+                               CountSegmentsWithinLimit(options, geometry)},
           file_system, options.scrub_period));
       reader_context.partitions.push_back(partitions_.back().get());
     }

@@ -157,7 +157,6 @@ def test_sparse_copy_waits_for_free_space(cluster, tmp_path):
         assert list(cluster.directory.glob("*/data/*.damaged")) == []
 
 
-@mark_known_bug("slot_maps counts against `disk` only in a new directory")
 def test_empty_node_replaces_a_full_upgraded_one(cluster):
     extract_cluster(cluster, "0.2.0")
     cluster.run_local("start")
@@ -168,5 +167,6 @@ def test_empty_node_replaces_a_full_upgraded_one(cluster):
             client.set(f"filler-{index}", bytes(30 * KIB))
     cluster.kill_processes(2)
     shutil.rmtree(cluster.get_data_directory(2))
-    with expect_known_bug(match="exited with 1"):
-        cluster.run_local("start", "--timeout", 10)
+    cluster.run_local("start")
+    cluster.run_cli("cluster", "wait-healthy")
+    cluster.run_cli("cluster", "verify")

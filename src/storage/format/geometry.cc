@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <utility>
 
 #include "base/arena.h"
 #include "base/check.h"
@@ -127,6 +128,11 @@ absl::StatusOr<Geometry> PredictGeometry(const StoreOptions& options,
   geometry.write_block_bytes = kSmallestSectorBytes;
   SLOTKV_RETURN_IF_ERROR(SetSegmentCount(options, geometry));
   return geometry;
+}
+
+uint32_t CountSegmentsWithinLimit(const StoreOptions& options, Geometry geometry) {
+  const uint32_t segment_count = std::exchange(geometry.segment_count, 0);
+  return SetSegmentCount(options, geometry).ok() ? geometry.segment_count : segment_count;
 }
 
 absl::Status CheckDiskLimit(StoreOptions options, Geometry geometry) {

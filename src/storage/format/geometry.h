@@ -85,6 +85,10 @@ absl::StatusOr<Geometry> LoadGeometry(const StoreOptions& options, io::FileSyste
 absl::StatusOr<Geometry> PredictGeometry(const StoreOptions& options,
                                          const std::optional<Geometry>& stored);
 
+// Returns how many segments of `geometry` a new directory with `options` would have. A directory
+// cannot shrink, so one from a release that reserved less space has more.
+uint32_t CountSegmentsWithinLimit(const StoreOptions& options, Geometry geometry);
+
 // Fails if the existing files of `geometry` cannot have the disk limit of `options`.
 absl::Status CheckDiskLimit(StoreOptions options, Geometry geometry);
 

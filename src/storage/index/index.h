@@ -228,7 +228,8 @@ class PartitionIndex {
   virtual size_t GetMaxKeyCount() const = 0;
   // Lowers the capacity by up to `bytes`, and returns by how much: at most by half, and only until
   // the present keys make the index nearly full. The memory goes back to the kernel as soon as no
-  // cached value is in it. Requires: no earlier call.
+  // cached value is in it. `index_limit_bytes` falls as if the index were empty. Requires: no
+  // earlier call.
   virtual size_t ShrinkCapacity(size_t bytes) = 0;
 
   // Returns the addresses into which the cache, but no table, can grow beyond the partition's

@@ -378,16 +378,16 @@ size_t PartitionTables::ShrinkCapacity(size_t bytes) {
       GetRequiredLimit(expected_insert_count_) + GetReserveBytes(capacity), capacity / 2, capacity);
   removed_capacity_bytes_ = unreleased_bytes_ =
       std::min(bytes, capacity - min_capacity) / kCacheLineBytes * kCacheLineBytes;
-  stats_.index_limit_bytes.Set(GetCapacity() - GetReserveBytes(GetCapacity()));
+  // The limit is that of an empty index, which must be able to take over these keys.
+  const size_t empty_capacity = capacity - std::min(bytes, capacity / 2);
+  stats_.index_limit_bytes.Set(empty_capacity - GetReserveBytes(empty_capacity));
   AdjustTableLimit();
   return removed_capacity_bytes_;
 }
 
 IndexFill PartitionTables::GetFill() const {
-  const size_t capacity = GetCapacity();
-  const size_t reserve_bytes = GetReserveBytes(capacity);
   if (GetFollowerRoom() == 0 || is_request_too_large_) return IndexFill::kFull;
-  return GetUsedBytes() >= capacity - reserve_bytes || IsReserveFragmented()
+  return GetUsedBytes() >= stats_.index_limit_bytes.Get() || IsReserveFragmented()
              ? IndexFill::kNearlyFull
              : IndexFill::kNormal;
 }

@@ -33,7 +33,7 @@ SpaceBudget::SpaceBudget(PartitionContext& context, SegmentTable& segments, Slot
       min_target_headroom_(std::max<int64_t>(2, context.geometry.segment_count / 128) *
                            context.geometry.segment_bytes),
       follower_capacity_(ComputeFollowerCapacity(context.geometry, context.geometry.segment_count)),
-      leader_capacity_(ComputeLeaderCapacity(context.geometry, context.geometry.segment_count)) {
+      leader_capacity_(ComputeLeaderCapacity(context.geometry, context.leader_segment_count)) {
   context.stats.capacity_bytes.Set(leader_capacity_);
 }
 
@@ -74,8 +74,10 @@ uint64_t SpaceBudget::GetLeaderCapacity() const {
   const uint64_t capacity =
       context_.stats.is_file_system_full.Get() == 0
           ? leader_capacity_
-          : ComputeLeaderCapacity(context_.geometry, std::max<uint32_t>(segments_.GetCount(),
-                                                                        kReservedSegmentCount + 1));
+          : ComputeLeaderCapacity(
+                context_.geometry,
+                std::clamp<uint32_t>(segments_.GetCount(), kReservedSegmentCount + 1,
+                                     context_.leader_segment_count));
   return capacity - std::min(capacity / 2, uncharged_gap_bytes_);
 }
 

@@ -285,7 +285,8 @@ bool Recovery::IsLoaderDone(IndexLoader::Result result) {
     Finish(absl::ResourceExhaustedError(
         fmt::format("the index of partition {} is full at {} keys, before all are loaded; raise "
                     "the memory limit (`memory`), or undo a change of `cores` or of the TLS "
-                    "settings, which take their memory from the index",
+                    "settings, which take their memory from the index, or a raise of `disk` above "
+                    "64 GiB per partition, which makes the index 11% larger",
                     context_.partition_index, context_.index.GetStats().key_count.Get())));
   }
   return result == IndexLoader::Result::kDone;

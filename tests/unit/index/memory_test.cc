@@ -320,6 +320,18 @@ TEST(IndexMemoryTest, NearlyFullIndexDoesNotShrink) {
   EXPECT_EQ(index.GetPartition().GetFill(), IndexFill::kNearlyFull);
 }
 
+TEST(IndexMemoryTest, LimitAfterShrinkingDoesNotDependOnThePresentKeys) {
+  TestIndex empty_index(kMemoryBytes);
+  empty_index.GetPartition().ShrinkCapacity(kMemoryBytes / 4);
+  const uint64_t limit_bytes = empty_index.GetStats().index_limit_bytes.Get();
+
+  TestIndex index(kMemoryBytes);
+  for (uint64_t id = 0; index.GetStats().index_bytes.Get() < limit_bytes; ++id) index.Put(1, id);
+  index.GetPartition().ShrinkCapacity(kMemoryBytes / 4);
+  EXPECT_EQ(index.GetStats().index_limit_bytes.Get(), limit_bytes);
+  EXPECT_EQ(index.GetPartition().GetFill(), IndexFill::kNearlyFull);
+}
+
 TEST(IndexMemoryTest, RequestThatCannotFitIsReportedAsFull) {
   TestIndex index(kMemoryBytes);
   EXPECT_FALSE(index.GetPartition().CanInsert(1'000'000));
