@@ -17,6 +17,11 @@ bool CopySender::AwaitsReply() const {
          sent_chunk_count_ - acknowledged_chunk_count_ >= kMaxUnacknowledgedChunkCount;
 }
 
+bool CopySender::IsLimitedByScan() const {
+  return sent_chunk_count_ - acknowledged_chunk_count_ < kMaxUnacknowledgedChunkCount / 2 &&
+         peer_.link.GetBacklogBytes() <= peer_.link_window_bytes / 8;
+}
+
 void CopySender::BufferMutations(std::string_view mutations) {
   if (end_sequence_ || mutations.empty() || SLOTKV_PLANTED_BUG("copy_misses_concurrent_writes")) {
     return;

@@ -28,6 +28,8 @@ class CopySender {
   uint64_t GetOmittedTimestampMs() const { return omitted_timestamp_ms_; }
   // Returns whether nothing more should be sent until the receiver replies.
   bool AwaitsReply() const;
+  // Returns whether the scan, and not the link or the receiver, limits the rate of the copy.
+  bool IsLimitedByScan() const;
   // Writers should wait while the buffer is full. If they do not, it overflows.
   bool HasBufferOverflowed() const { return buffered_bytes_ > 4 * peer_.link_window_bytes; }
   bool IsBufferFull() const { return buffered_bytes_ > peer_.link_window_bytes / 4; }

@@ -24,6 +24,7 @@ struct Transfer {
   std::optional<CopySender> copy;
   Instant hold_resume_time = Instant::min();  // Until then, it holds no write.
   std::optional<uint64_t> key_sum;            // Of `copy`. See RecoveryCopies.
+  uint64_t max_key_count = 0;  // The slot's keys when `copy` began, plus those that it has scanned.
 };
 
 namespace {
@@ -50,6 +51,8 @@ constexpr size_t kRateLimitedBatchBytes = 16 * kKiB;
 constexpr size_t kWindowBytesPerEntry = kKiB;
 // A copy grants the writers one entry for this much, or for each key if that is more.
 constexpr size_t kCopiedBytesPerEntry = 512;
+// The grant is this many times as large while holding the writers would not speed up the copy.
+constexpr size_t kOverwriteGrantMultiple = 8;
 // What a copy costs apart from its keys, in retained entries.
 constexpr size_t kCopyOverheadEntryCount = 8;
 
@@ -81,18 +84,27 @@ void PauseHoldIfWriteIsOverdue(const CoreServices& core, Transfer& transfer, Ins
   }
 }
 
+uint64_t GetKeyCount(const CoreServices& core, SlotId slot) {
+  return core.options.index->GetPartition(core.replicas.GetPartitionIndex(slot)).GetKeyCount(slot);
+}
+
+// Writes delay a copy only if they compete for its link or its receiver, or add keys to scan.
+size_t GetGrantMultiple(const CoreServices& core, const Transfer& transfer) {
+  return transfer.copy->IsLimitedByScan() &&
+                 GetKeyCount(core, transfer.slot) <= transfer.max_key_count
+             ? kOverwriteGrantMultiple
+             : 1;
+}
+
 // A copy reads no overwritten value, and no cached one from flash.
 bool IsCopyCheaper(const CoreServices& core, const Replica& replica, const Progress& progress) {
   if (progress.GetNextSequence() == 1) return true;
-  const uint64_t key_count =
-      core.options.index->GetPartition(core.replicas.GetPartitionIndex(replica.slot))
-          .GetKeyCount(replica.slot);
   const Sequence lag = replica.GetLogState().committed.sequence + 1 - progress.GetNextSequence();
   // A busy slot's writers get this far ahead during an installation, or before a promotion.
   const bool has_caught_up = progress.HasNeededCopy() || progress.AreCommitsSent();
   const size_t tolerance =
       has_caught_up ? 2 * core.options.link_window_bytes / kWindowBytesPerEntry : 0;
-  return lag > key_count + kCopyOverheadEntryCount + tolerance;
+  return lag > GetKeyCount(core, replica.slot) + kCopyOverheadEntryCount + tolerance;
 }
 
 }  // namespace
@@ -274,6 +286,7 @@ void TransferQueue::StartTransfer(PeerQueue& queue, Peer& peer, Kind kind, Insta
 void TransferQueue::BeginCopy(Transfer& transfer, Progress& progress) {
   SLOTKV_PROBE("replication.copy_started");
   transfer.key_sum.reset();
+  transfer.max_key_count = GetKeyCount(core_, transfer.slot);
   progress.SetCopy(transfer.copy.emplace(core_, request_table_, transfer.peer, next_copy_id_++));
 }
 
@@ -379,6 +392,8 @@ void TransferQueue::ContinueCopy(Transfer& transfer, Replica& replica, Progress&
         if (assignment.IsRecoveryForced()) {
           transfer.key_sum = transfer.key_sum.value_or(0) + SumKeyChecksums(result.puts);
         }
+        transfer.max_key_count += result.entry_count;
+        const size_t grant_multiple = GetGrantMultiple(core_, transfer);
         if (!result.status.ok() ||
             (result.next_cursor.is_done &&
              !recovery_copies_.AdmitCopy(assignment, replica, transfer.key_sum)) ||
@@ -387,7 +402,8 @@ void TransferQueue::ContinueCopy(Transfer& transfer, Replica& replica, Progress&
         }
         const size_t cost_bytes = result.puts.size() + kEntryOverheadBytes;
         RecordStep(transfer, cost_bytes,
-                   std::max<size_t>(cost_bytes / kCopiedBytesPerEntry, result.entry_count));
+                   grant_multiple *
+                       std::max<size_t>(cost_bytes / kCopiedBytesPerEntry, result.entry_count));
       });
 }
 

@@ -194,6 +194,26 @@ TEST_F(CatchUpTest, StalledCopyHoldsWritersOnlyBriefly) {
   EXPECT_EQ(last_write.status, KeyStatus::kOk);
 }
 
+TEST_F(CatchUpTest, CopyThatItsScanLimitsDoesNotHoldOverwrites) {
+  for (int index = 0; index < 2000; ++index) Submit(0, std::to_string(index), "v1");
+  RunFor(milliseconds(100));
+  GetPartition(0).ForgetRetainedEntries();
+  CountCopies();
+  SetTarget({0, 1, 3});
+  // A scan of the fake partition returns one key and takes at least a millisecond.
+  for (int step = 0; step < 600; ++step) {
+    SubmitEntries(4);
+    RunFor(milliseconds(1));
+  }
+  const ScriptedWrite& last_write = Submit(0, "k", "v3");
+  RunFor(milliseconds(20));
+  EXPECT_EQ(last_write.status, KeyStatus::kOk);
+  EXPECT_EQ(copy_count_, 0);
+  RunFor(seconds(5));
+  EXPECT_EQ(copy_count_, 1);
+  EXPECT_EQ(GetDisk(3).contents, GetDisk(0).contents);
+}
+
 TEST_F(CatchUpTest, LearnerThatFellBehindDuringItsSuspensionCatchesUpAgain) {
   SetNodeState(2, protocol::NodeState::kSuspended);
   ASSERT_TRUE(Reconfigure({0, 1}));
