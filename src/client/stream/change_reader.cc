@@ -9,7 +9,8 @@ namespace slotkv {
 namespace client {
 namespace {
 
-// A call starts no further round of requests beyond either limit.
+// A call starts no further round of requests beyond either limit. The search of each voter's log
+// gets at least a quarter of that time.
 constexpr size_t kMaxCallBytes = 16 * kMiB;
 constexpr Duration kMaxFetchDuration = std::chrono::seconds(1);
 constexpr size_t kMinRoundBytes = kMiB;
@@ -115,6 +116,11 @@ class ChangeReader {
         if (PrepareSearch(*reads[index], voter_index, position))
           searched_reads.push_back(reads[index]);
       }
+      // A cursor has expired only if the last voter lacks its entry too. The slots that are still
+      // at an earlier voter must not use up that one's time.
+      const Instant now = caller_.GetTime();
+      end_time_ =
+          std::max(end_time_, now + std::min(kMaxFetchDuration, caller_.GetDeadline() - now) / 4);
       SearchLogs(searched_reads);
     }
   }
