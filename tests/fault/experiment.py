@@ -106,11 +106,13 @@ class Experiment:
                   f"{report[kind]['per_second']:.0f} per second, errors {report[kind]['errors']}")
         has_outage = any(phase.is_outage for phase in self.recorder.phases)
         assert report["updates"]["count"] > 0
-        assert report["lookups"]["errors"] == {}
-        assert set(report["updates"]["errors"]) <= ({"unknown_outcome"} if has_outage else set())
         self.verify_rows(self.cluster)
         self.wait_until_settled()
         print(self.cluster.run_cli("cluster", "verify", "--json").stdout.decode())
+        allowed_errors = {"unknown_outcome"} if has_outage else set()
+        assert report["lookups"]["errors"] == {}, "calls of the main job have failed"
+        assert set(report["updates"]["errors"]) <= allowed_errors, (
+            "calls of the main job have failed")
 
     def verify_rows(self, cluster):
         self._bench.copy_for_cluster(cluster).run_command("verify")

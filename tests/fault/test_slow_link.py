@@ -62,13 +62,20 @@ def test_restart_on_a_slow_link_only_delays_calls(partitionable_experiment):
     experiment.load_rows(key_count=20_000, rate=1_000, lookups_per_update=0.1)
     limit_peer_ports(experiment, 2_000_000)
     experiment.start_load()
-    experiment.start_phase("restart")
+    # The test itself checks for failed calls, after the answers and the replicas.
+    experiment.start_phase("restart", is_outage=True)
     experiment.cluster.kill_processes(experiment.choose_victim(0))
     time.sleep(6)
     experiment.start_node(0)
     time.sleep(15)
-    # Calls may fail, but the checks of the answers and of the replicas must pass.
-    with expect_known_bug(match=r"(?s)\A(?!.*(slotkv-check|'verify'|slotkv-bench.*exited with 1))"):
-        experiment.cluster.run_cli("cluster", "wait-healthy", "--timeout", 15)
-        experiment.wait_until_settled()
+    wait_process = experiment.cluster.programs.start_process(
+        "slotkv", "cluster", "wait-healthy", "--timeout", 15, "--seed", experiment.cluster.seed)
+    wait_process.communicate()
+    subprocess.run(["tc", "qdisc", "del", "dev", "lo", "root"], check=True)
+    experiment.wait_until_settled()
+    with expect_known_bug(match="calls of the main job have failed"):
         experiment.stop_load_and_check()
+    with expect_known_bug():
+        assert wait_process.returncode == 0
+        assert not any(phase.errors for phase in experiment.recorder.phases)
+        assert experiment.load_report["updates"]["errors"] == {}

@@ -189,8 +189,13 @@ void RecordRepairer::RewriteRecord(Replica& replica, const protocol::Mutation& p
   }
   std::string mutation;
   protocol::AppendMutation(mutation, put);
-  if (write_admission_.AppendRepairIfAdmitted(replica, mutation))
-    SLOTKV_PROBE("replication.record_rewritten");
+  if (!write_admission_.AppendRepairIfAdmitted(replica, mutation)) return;
+  SLOTKV_PROBE("replication.record_rewritten");
+#ifdef SLOTKV_INSTRUMENTED
+  // The simulator accepts a repeated put in a change stream only at such a position.
+  ++instrumentation::GetProbeCounter(fmt::format("replication.record_rewritten:{}:{}", replica.slot,
+                                                 replica.GetLogState().last.sequence));
+#endif
 }
 
 }  // namespace slotkv::replication

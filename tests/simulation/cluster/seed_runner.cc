@@ -122,6 +122,7 @@ class SeedRunner {
     }
     std::string text;
     for (const auto& [name, count] : instrumentation::GetProbeCounts()) {
+      if (name.find(':') != std::string::npos) continue;  // It names a single event.
       text += fmt::format("{} {}\n", name, count);
     }
     SLOTKV_CHECK(text.size() < state->probe_counts.size());

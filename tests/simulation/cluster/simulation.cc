@@ -25,6 +25,7 @@ using std::chrono::milliseconds;
 using std::chrono::seconds;
 
 constexpr Duration kLivenessTimeout = seconds(30);
+constexpr Duration kLogReadDurationPerMib = seconds(1);
 constexpr Duration kHotSlotRejoinTimeout = seconds(20);
 // With several, the hot slot always has writes in flight.
 constexpr size_t kHotSlotWriterCount = 2;
@@ -286,12 +287,19 @@ class Simulation {
 
   void FinishStreams() {
     stream_workload_->Stop();
-    // The time for a backlog depends on the sizes of the logs, so the limit is on each advance.
+    // A backlog can require a read of the log of each of a slot's voters.
+    const Instant deadline =
+        context_.world.GetTime() + kLivenessTimeout +
+        kLogReadDurationPerMib *
+            static_cast<int64_t>(protocol::kReplicaCount * context_.scenario.partition_disk_bytes /
+                                 kMiB);
     while (!stream_workload_->IsIdle() && !context_.HasFailed()) {
       const auto has_progressed = [this, advance_count = stream_workload_->GetAdvanceCount()] {
         return stream_workload_->IsIdle() || stream_workload_->GetAdvanceCount() > advance_count;
       };
-      if (!WaitUntil(has_progressed, kLivenessTimeout) && !context_.HasFailed()) {
+      const Duration timeout = std::min(kLivenessTimeout, deadline - context_.world.GetTime());
+      if ((timeout <= Duration::zero() || !WaitUntil(has_progressed, timeout)) &&
+          !context_.HasFailed()) {
         context_.Fail("without faults, a consumer cannot read the changes up to a cut");
       }
     }

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "base/instrumentation.h"
-
 namespace slotkv::simulation {
 
 void StreamChecker::ResetSlot(SlotId slot, Instant start_time) {
@@ -20,11 +18,11 @@ void StreamChecker::AddChange(SlotId slot, const Change& change) {
   if (key == keys_.end()) return;
   std::vector<StreamedKey::Write>& writes = key->second.writes;
   WriteCount& count = counts_[key->first];
-  // The repair of a corrupt record logs the key's current value again.
-  const bool may_be_repair = change.value && CountRepairs() > initial_repair_count_;
   std::vector<size_t> counts;  // Those that are possible after `change`.
   for (size_t index = count.minimum; index <= std::min(count.maximum, writes.size()); ++index) {
-    if (may_be_repair && index > 0 && writes[index - 1].value == change.value) {
+    // The repair of a corrupt record logs the key's current value again.
+    if (index > 0 && change.value && writes[index - 1].value == change.value &&
+        IsRepair(slot, change.sequence)) {
       counts.push_back(index);
     }
     if (index < writes.size() && writes[index].value == change.value) counts.push_back(index + 1);
@@ -67,8 +65,11 @@ void StreamChecker::CheckCut(Instant start_time, Instant end_time) {
   }
 }
 
-uint64_t StreamChecker::CountRepairs() {
-  return instrumentation::GetProbeCounter("replication.record_rewritten");
+bool StreamChecker::IsRepair(SlotId slot, Sequence sequence) const {
+  const std::string name = fmt::format("replication.record_rewritten:{}:{}", slot, sequence);
+  const auto initial = initial_probe_counts_.find(name);
+  return instrumentation::GetProbeCounter(name) >
+         (initial == initial_probe_counts_.end() ? 0 : initial->second);
 }
 
 Instant StreamChecker::GetOmittedTime(const StreamedKeys::value_type& key) {

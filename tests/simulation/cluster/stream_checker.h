@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/instrumentation.h"
 #include "slotkv/changes.h"
 #include "tests/simulation/cluster/run_context.h"
 
@@ -45,13 +46,14 @@ class StreamChecker {
     size_t maximum = 0;
   };
 
-  static uint64_t CountRepairs();  // In all runs of this process.
+  // Returns whether a leader has appended the repair of a record at this position, in this run.
+  bool IsRepair(SlotId slot, Sequence sequence) const;
   // Returns when the first write of `key` that certainly follows the cursor was visible.
   Instant GetOmittedTime(const StreamedKeys::value_type& key);
 
   RunContext& context_;
   StreamedKeys& keys_;
-  const uint64_t initial_repair_count_ = CountRepairs();
+  const std::map<std::string, uint64_t> initial_probe_counts_ = instrumentation::GetProbeCounts();
   std::map<std::string, WriteCount> counts_;
 };
 
