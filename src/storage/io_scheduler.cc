@@ -23,7 +23,6 @@ namespace {
 
 using std::chrono_literals::operator""ms;
 
-constexpr size_t kClassCount = 8;
 constexpr std::array kBackgroundClasses = {IoClass::kRejoin, IoClass::kCatchUp, IoClass::kCleaning,
                                            IoClass::kScan, IoClass::kScrub};
 
@@ -35,18 +34,24 @@ constexpr size_t kMinCostBytes = 4 * kKiB;  // A smaller operation costs the dev
 constexpr size_t kBackgroundPieceCount = 2;
 // For this long after a small lookup has waited for its turn, the device counts as congested.
 constexpr Duration kCongestionDuration = 100ms;
-// The transfers of all cores then have this much in the device for each lookup of that core.
-constexpr size_t kTransferBytesPerDepth = kMinCostBytes / 4;
-constexpr size_t kCongestedPieceBytes = 16 * kKiB;
+// A transfer or scan then has one piece in the device for this many lookups of that core, and at
+// least as many as the lookups' lowest depth.
+constexpr size_t kLookupsPerPiece = 4;
 // Beside small lookups, this many bytes of large values count as one bulk lookup.
 constexpr size_t kBulkBytesPerDepth = 16 * kKiB;
 
 constexpr int kLatencyAveragingCount = 256;  // Far more lookups than those of one batch.
 
 // In bytes per second, for the whole device.
-constexpr std::array<double, kClassCount> kFloorRates = {0,         0,         0,        192 * kMiB,
-                                                         32 * kMiB, 16 * kMiB, 4 * kMiB, 4 * kMiB};
+constexpr std::array<double, kIoClassCount> kFloorRates = {
+    0, 0, 0, 192 * kMiB, 32 * kMiB, 16 * kMiB, 4 * kMiB, 4 * kMiB};
 constexpr Duration kMaxBurstDuration = 1ms;  // Makes up for late timers.
+
+// Their work grows with the writes, so a fixed floor would let the writers outrun them. Each byte
+// that a core commits lets each of them transfer kCreditPerCommittedByte beyond its pace.
+constexpr std::array kCreditedClasses = {IoClass::kRejoin, IoClass::kCatchUp, IoClass::kScan};
+constexpr size_t kCreditPerCommittedByte = 4;
+constexpr size_t kMaxCreditBytes = 4 * kMiB;
 
 constexpr std::array<Duration, 3> kReadRetryDelays = {1ms, 25ms, 225ms};
 constexpr Duration kSpaceRetryDelay = 200ms;
@@ -78,7 +83,7 @@ struct DeviceState {
   alignas(kCacheLineBytes) std::atomic<Instant> congestion_end_time{Instant::min()};
   std::atomic<uint32_t> congested_depth{0};  // Of the core that has set `congestion_end_time`.
   alignas(kCacheLineBytes) RateLimiter shared_limiter;
-  std::array<RateLimiter, kClassCount> floor_limiters;
+  std::array<RateLimiter, kIoClassCount> floor_limiters;
 };
 
 class alignas(kCacheLineBytes) CoreScheduler final : public IoScheduler {
@@ -142,6 +147,12 @@ class alignas(kCacheLineBytes) CoreScheduler final : public IoScheduler {
     if (urgency_ > previous_urgency) IssueBackground();
   }
 
+  void GrantCredit(IoClass io_class, size_t bytes) override {
+    ClassState& state = GetState(io_class);
+    state.credit_bytes += std::min(bytes, kMaxCreditBytes - state.credit_bytes);
+    if (!state.queue.empty()) IssueBackground();
+  }
+
   Duration GetOldestOperationAge() const override {
     return pieces_.empty() ? Duration::zero() : loop_.GetTime() - pieces_.front().start_time;
   }
@@ -179,9 +190,16 @@ class alignas(kCacheLineBytes) CoreScheduler final : public IoScheduler {
   };
 
   struct ClassState {
+    bool TryConsumeCredit(size_t bytes) {
+      if (credit_bytes < bytes) return false;
+      credit_bytes -= bytes;
+      return true;
+    }
+
     std::list<Operation> queue;  // Those with bytes to issue.
     uint32_t piece_count = 0;
     size_t cost_bytes = 0;
+    size_t credit_bytes = 0;
   };
 
   ClassState& GetState(IoClass io_class) { return classes_[static_cast<size_t>(io_class)]; }
@@ -218,7 +236,12 @@ class alignas(kCacheLineBytes) CoreScheduler final : public IoScheduler {
     if (IsLookup(io_class)) {
       IssueLookups();
     } else if (io_class == IoClass::kCommit) {
-      if (!state.queue.empty()) IssuePiece(state, SIZE_MAX);
+      if (state.queue.empty()) return;
+      const size_t size = state.queue.front().size;
+      IssuePiece(state, SIZE_MAX);
+      for (const IoClass credited_class : kCreditedClasses) {
+        GrantCredit(credited_class, kCreditPerCommittedByte * size);
+      }
     } else {
       IssueBackground();
     }
@@ -248,17 +271,20 @@ class alignas(kCacheLineBytes) CoreScheduler final : public IoScheduler {
     const Instant now = loop_.GetTime();
     monitor_.SampleCores(now);
     const bool has_lookups = monitor_.HasLookups();
+    const size_t piece_bytes = has_lookups ? kPacedPieceBytes : kUnpacedPieceBytes;
     Instant retry_time = Instant::max();
     for (const IoClass io_class : kBackgroundClasses) {
       ClassState& state = GetState(io_class);
       RateLimiter& floor_limiter = device_.floor_limiters[static_cast<size_t>(io_class)];
       const bool is_paced = has_lookups && (io_class != IoClass::kCleaning || urgency_ < 1);
-      const auto [piece_bytes, window_bytes] = GetBackgroundLimits(io_class, now);
-      while (!state.queue.empty() && state.cost_bytes < window_bytes) {
+      const size_t max_piece_count = GetMaxPieceCount(io_class, now);
+      while (!state.queue.empty() && state.cost_bytes < kBackgroundPieceCount * piece_bytes &&
+             state.piece_count < max_piece_count) {
         const Operation& operation = state.queue.front();
         const size_t cost_bytes =
             std::clamp(operation.size - operation.issued_bytes, kMinCostBytes, piece_bytes);
         if (is_paced && !floor_limiter.TryAcquire(now, cost_bytes, GetFloorRate(io_class)) &&
+            !state.TryConsumeCredit(cost_bytes) &&
             !device_.shared_limiter.TryAcquire(now, cost_bytes, monitor_.GetBackgroundRate())) {
           SLOTKV_PROBE("io_scheduler.background_paced");
           retry_time = std::min(
@@ -271,19 +297,17 @@ class alignas(kCacheLineBytes) CoreScheduler final : public IoScheduler {
     if (retry_time != Instant::max()) timer_->Start(std::max(retry_time, now) - now);
   }
 
-  // Returns the size of a piece of `io_class`, and the cost in flight at which it issues no more.
   // Lookups lower their depth when the latency rises, whoever causes that. A transfer with a fixed
   // depth would therefore take most of a saturated device
   // (journal/decisions/replication/rejoin-stalls.md).
-  std::pair<size_t, size_t> GetBackgroundLimits(IoClass io_class, Instant now) const {
-    if (GetWorkClass(io_class) == io::WorkClass::kTransfer &&
-        now < device_.congestion_end_time.load(std::memory_order_relaxed)) {
-      const size_t depth = device_.congested_depth.load(std::memory_order_relaxed);
-      return {kCongestedPieceBytes,
-              std::max(depth * kTransferBytesPerDepth / device_.activities.size(), kMinCostBytes)};
+  size_t GetMaxPieceCount(IoClass io_class, Instant now) const {
+    if (std::ranges::count(kCreditedClasses, io_class) == 0 ||
+        now >= device_.congestion_end_time.load(std::memory_order_relaxed)) {
+      return SIZE_MAX;
     }
-    const size_t piece_bytes = monitor_.HasLookups() ? kPacedPieceBytes : kUnpacedPieceBytes;
-    return {piece_bytes, kBackgroundPieceCount * piece_bytes};
+    const size_t depth = device_.congested_depth.load(std::memory_order_relaxed);
+    return std::max<size_t>(depth / kLookupsPerPiece / device_.activities.size(),
+                            io::DepthController::kMinDepth);
   }
 
   // Writes to the shared state at most once per millisecond.
@@ -457,7 +481,7 @@ class alignas(kCacheLineBytes) CoreScheduler final : public IoScheduler {
   std::unique_ptr<io::Timer> space_timer_;
   std::vector<Callback<void()>> space_retries_;
   Instant space_failure_time_ = Instant::min();
-  std::array<ClassState, kClassCount> classes_;
+  std::array<ClassState, kIoClassCount> classes_;
   std::list<Operation> issued_operations_;
   // Their callbacks wait for the turn of their io::WorkClass.
   std::array<std::list<Operation>, io::kWorkClassCount> completed_operations_;

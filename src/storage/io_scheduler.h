@@ -19,6 +19,7 @@ enum class IoClass : uint8_t {
   kScan,      // For clients.
   kScrub,
 };
+inline constexpr size_t kIoClassCount = 8;
 
 // Returns the class of the tasks that prepare and complete operations of `io_class`.
 io::WorkClass GetWorkClass(IoClass io_class);
@@ -51,6 +52,10 @@ class IoScheduler {
   // Sets how short of free space `partition_index` is, from 0 to 1. The highest urgency of a core's
   // partitions raises the floor of kCleaning; at 1, cleaning is not paced.
   virtual void SetCleaningUrgency(size_t partition_index, double urgency) = 0;
+
+  // Lets the background class `io_class` transfer `bytes` more on this core, whatever the lookups'
+  // latency. Only a few MiB accumulate.
+  virtual void GrantCredit(IoClass io_class, size_t bytes) = 0;
 
   // Returns for how long the oldest operation that the device has not completed has been in it.
   virtual Duration GetOldestOperationAge() const = 0;

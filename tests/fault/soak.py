@@ -21,7 +21,7 @@ SOAK_NODES = {"memory": 128 * MIB, "disk": 640 * MIB}
 SOAK_FAULT_INTERVAL_SECONDS = 20
 MAX_GROWTH_FACTOR = 1.15
 
-# The corruptions await a pass of the scrub, and a scrub with a short period starves the dumps.
+# The corruptions await a pass of the scrub, whose period is the default here.
 ALL_FAULTS = [fault for fault in itertools.chain(*faults.FAULT_GROUPS.values())
               if fault[0] not in (faults.corrupt_stopped_disk, faults.corrupt_running_disk)]
 SPARE_NODE_FAULTS = {faults.move_slots, faults.cancel_move, faults.kill_party_of_migration,

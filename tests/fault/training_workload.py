@@ -6,7 +6,6 @@ Trainer t increments only column t of a row, so each element counts the updates 
 import collections
 import functools
 import random
-import subprocess
 import threading
 import time
 import traceback
@@ -275,12 +274,7 @@ class TrainingWorkload:
     def _check_backup(self, timeout_seconds):
         if len(self._dump_paths) > INCREMENT_COUNT:
             self._delete_backup()
-        try:
-            interval = self._extend_backup(timeout_seconds)
-        except subprocess.TimeoutExpired:  # A known issue of saturated nodes.
-            self._experiment.log_event(f"  abandoned a dump after {timeout_seconds} s")
-            self.counts["abandoned dumps"] += 1
-            return self._delete_backup()
+        interval = self._extend_backup(timeout_seconds)
         names = (*COUNTER_TABLES, *MODEL_TABLES, "window")
         self._restore_cluster.run_cli("restore", *self._dump_paths,
                                       *(f"--table={name}" for name in names))

@@ -16,6 +16,9 @@ namespace {
 
 constexpr Duration kMinSweepPause = std::chrono::milliseconds(10);
 constexpr Duration kMaxSweepPause = std::chrono::milliseconds(500);
+// The next sweep must read the writes of this time too. Without a limit, sweeps that are less than
+// twice as fast as the writers would grow until the streams expire.
+constexpr Duration kMaxScanDuration = std::chrono::seconds(1);
 constexpr int kMaxResetCount = 30;  // Of one slot.
 constexpr std::chrono::seconds kCheckpointInterval(1);
 constexpr size_t kMaxSweptSlotCount = 2048;  // Per request.
@@ -84,8 +87,8 @@ bool PartCapture::Advance() {
   } else if (is_sweeping) {
     // Saturated nodes make a sweep slow. The scans get half of the time, unless streams expire.
     const bool shares_time = !has_backlog_ && ready_id_ == 0 && sweep_pause_ == kMaxSweepPause;
-    sweep_time_ = GetTime() +
-                  std::max(sweep_pause_, shares_time ? GetTime() - sweep_start_time_ : Duration{});
+    const Duration scan_duration = std::min(GetTime() - sweep_start_time_, kMaxScanDuration);
+    sweep_time_ = GetTime() + std::max(sweep_pause_, shares_time ? scan_duration : Duration{});
     has_backlog_ = needs_sweep_ = false;
   } else if (scanner_.GetSlotCount() > 0) {
     record_count = scanner_.StoreBatch();

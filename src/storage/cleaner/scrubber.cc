@@ -1,6 +1,7 @@
 #include "storage/cleaner/scrubber.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace slotkv::storage {
 namespace {
@@ -8,6 +9,10 @@ namespace {
 constexpr Duration kSealPollInterval = std::chrono::milliseconds(10);
 // An uncommitted entry or a lack of space can delay a seal indefinitely.
 constexpr Duration kSealTimeout = std::chrono::seconds(5);
+// Late steps follow each other at once, until they have made up for this part of a period.
+constexpr int kMaxArrearsDivisor = 8;
+// However slow the lookups are, the scrub may read the segments this many times per period.
+constexpr double kCreditMultiple = 1.5;
 
 }  // namespace
 
@@ -23,6 +28,7 @@ Scrubber::Scrubber(PartitionContext& context, SegmentTable& segments, SlotTable&
 void Scrubber::Start() {
   // A node that restarts more often than once per period still covers all segments over time.
   cursor_ = context_.loop.GetRandom() % context_.geometry.segment_count;
+  step_time_ = credit_time_ = context_.loop.GetTime();
   Schedule(1);
 }
 
@@ -88,7 +94,15 @@ void Scrubber::HandleRead(std::span<const SegmentWalker::Item> items) {
 
 void Scrubber::Schedule(double segment_fraction) {
   const auto segment_count = std::max(segments_.GetCount(), kReservedSegmentCount);
-  timer_->Start(std::chrono::duration_cast<Duration>(period_ * segment_fraction / segment_count));
+  const Instant now = context_.loop.GetTime();
+  const double elapsed_periods =
+      std::chrono::duration<double>(now - std::exchange(credit_time_, now)) / period_;
+  context_.scheduler.GrantCredit(
+      IoClass::kScrub, static_cast<size_t>(kCreditMultiple * std::min(elapsed_periods, 1.0) *
+                                           segment_count * context_.geometry.segment_bytes));
+  step_time_ = std::max(step_time_, now - period_ / kMaxArrearsDivisor) +
+               std::chrono::duration_cast<Duration>(period_ * segment_fraction / segment_count);
+  timer_->Start(std::max(step_time_, now) - now);
 }
 
 }  // namespace slotkv::storage

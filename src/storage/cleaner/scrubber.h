@@ -43,6 +43,8 @@ class Scrubber {
   uint64_t visited_segment_count_ = 0;  // In the current pass.
   SegmentOrdinal awaited_ordinal_ = 0;
   Instant seal_deadline_;
+  Instant credit_time_;  // Of the last grant.
+  Instant step_time_;    // When the last scheduled step is due, however long the earlier ones took.
 };
 
 }  // namespace slotkv::storage

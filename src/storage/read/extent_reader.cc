@@ -32,13 +32,21 @@ void ExtentReader::Submit(Job job) {
   ScheduleNextJob();
 }
 
-bool ExtentReader::CanStartJob() const {
-  return !waiting_jobs_.empty() && buffer_bytes_ < context_.budget.read_bytes;
+// The jobs of a paced class keep their buffers while they wait, and must not set another's pace.
+ExtentReader::WaitingJobIterator ExtentReader::FindStartableJob() {
+  const size_t read_bytes = context_.budget.read_bytes;
+  if (buffer_bytes_ < read_bytes) return waiting_jobs_.begin();
+  if (buffer_bytes_ >= 2 * read_bytes + context_.geometry.max_record_bytes) {
+    return waiting_jobs_.end();
+  }
+  return std::ranges::find_if(waiting_jobs_, [this](const Job& job) {
+    return active_job_counts_[static_cast<size_t>(job.io_class)] == 0;
+  });
 }
 
 // Jobs start in order, so the first one inherits the highest priority among them.
 void ExtentReader::ScheduleNextJob() {
-  if (!CanStartJob()) return;
+  if (FindStartableJob() == waiting_jobs_.end()) return;
   io::WorkClass work_class = io::WorkClass::kMaintenance;
   for (const Job& job : waiting_jobs_)
     work_class = std::min(work_class, GetWorkClass(job.io_class));
@@ -46,15 +54,18 @@ void ExtentReader::ScheduleNextJob() {
 }
 
 void ExtentReader::StartJobs() {
-  for (size_t count = waiting_jobs_.size(); count > 0 && CanStartJob(); --count) {
-    StartNextJob();
+  for (size_t count = waiting_jobs_.size(); count > 0; --count) {
+    const auto job = FindStartableJob();
+    if (job == waiting_jobs_.end()) return;
+    StartJob(job);
     if (context_.loop.GetScheduler().ShouldYield()) return;
   }
 }
 
-void ExtentReader::StartNextJob() {
-  const auto active = active_jobs_.insert(active_jobs_.end(), {std::move(waiting_jobs_.front())});
-  waiting_jobs_.pop_front();
+void ExtentReader::StartJob(const WaitingJobIterator& job) {
+  const auto active = active_jobs_.insert(active_jobs_.end(), {std::move(*job)});
+  waiting_jobs_.erase(job);
+  ++active_job_counts_[static_cast<size_t>(active->job.io_class)];
   active->locations = active->job.select();
   if (active->locations.empty()) return FinishJob(active);
   for (const Location& location : active->locations) {
@@ -129,6 +140,7 @@ void ExtentReader::FinishJob(ActiveJobIterator active) {
     --segments_[context_.geometry.GetSegmentIndex(location.offset)].pin_count;
   }
   buffer_bytes_ -= active->buffer.size();
+  --active_job_counts_[static_cast<size_t>(active->job.io_class)];
   active_jobs_.erase(active);
   ScheduleNextJob();
 }

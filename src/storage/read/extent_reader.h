@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <deque>
 #include <list>
 #include <memory>
@@ -41,7 +42,8 @@ class ExtentReader {
 
   ExtentReader(PartitionContext& context, SegmentTable& segments);
 
-  // The cleaner's jobs overtake the others.
+  // The cleaner's jobs overtake the others. A class without an active job does not wait for the
+  // memory of other classes.
   void Submit(Job job);
 
  private:
@@ -53,6 +55,7 @@ class ExtentReader {
     DirectBuffer buffer;
     size_t read_count = 0;
   };
+  using WaitingJobIterator = std::deque<Job>::iterator;
   using ActiveJobIterator = std::list<ActiveJob>::iterator;
 
   // Consecutive elements of ActiveJob::order, and the whole blocks that contain them.
@@ -63,10 +66,10 @@ class ExtentReader {
     uint64_t end_offset;
   };
 
-  bool CanStartJob() const;
+  WaitingJobIterator FindStartableJob();
   void ScheduleNextJob();
   void StartJobs();
-  void StartNextJob();
+  void StartJob(const WaitingJobIterator& job);
   Extent GetExtent(const ActiveJob& active, size_t index) const;
   std::vector<Extent> PlanExtents(const ActiveJob& active) const;
   void ReadExtent(ActiveJobIterator active, const Extent& extent, char* destination);
@@ -77,6 +80,7 @@ class ExtentReader {
   io::DeferredCall start_call_;
   std::deque<Job> waiting_jobs_;
   std::list<ActiveJob> active_jobs_;
+  std::array<size_t, kIoClassCount> active_job_counts_{};
   size_t buffer_bytes_ = 0;
 };
 

@@ -147,12 +147,18 @@ TEST_F(IoSchedulerTest, SmallBackgroundReadsRunInParallel) {
 
 TEST_F(IoSchedulerTest, TransfersYieldToTheQueuedLookupsOfAnyCore) {
   SlowDownDevice();
-  device_.SetLatency(4ms);
   ReadStream rejoin(device_, 1, IoClass::kRejoin, 512, 100);
   ReadStream lookups(device_, 0, IoClass::kLookup, 512, 1000);
-  device_.GetWorld().RunFor(200ms);
+  // Just above the lookups' target latency, their depth settles at 21.
+  device_.SetLatency(2100us);
+  device_.GetWorld().RunFor(1s);
   EXPECT_GE(lookups.MeasureRate(200ms), 3 * rejoin.MeasureRate(200ms));
-  EXPECT_GT(rejoin.MeasureRate(200ms), 0);
+
+  // At the lowest depth, neither starves.
+  device_.SetLatency(4ms);
+  device_.GetWorld().RunFor(200ms);
+  EXPECT_NEAR(lookups.MeasureRate(200ms), io::DepthController::kMinDepth * (1.0s / 4ms), 50);
+  EXPECT_NEAR(rejoin.MeasureRate(200ms), io::DepthController::kMinDepth * (1.0s / 4ms), 50);
 
   lookups.Stop();
   device_.GetWorld().RunFor(2s);
@@ -225,6 +231,22 @@ TEST_F(IoSchedulerTest, EachBackgroundClassKeepsItsFloor) {
   EXPECT_GT(catch_up.MeasureMibPerSecond(), 30);
   EXPECT_GT(cleaning.MeasureMibPerSecond(), 15);
   EXPECT_GT(scrub.MeasureMibPerSecond(), 3);
+}
+
+TEST_F(IoSchedulerTest, TransfersAndScansOutrunTheCommitsOfTheirCore) {
+  SlowDownDevice();
+  ReadStream lookups(device_, 0, IoClass::kLookup, 512, 8);
+  ReadStream commits(device_, 1, IoClass::kCommit, 16 * kKiB, 1);
+  ReadStream catch_up(device_, 1, IoClass::kCatchUp, 64 * kKiB, 4);
+  ReadStream scan(device_, 1, IoClass::kScan, 4 * kKiB, 100);
+  device_.GetWorld().RunFor(100ms);
+  const double commit_rate = commits.MeasureMibPerSecond();
+  EXPECT_NEAR(catch_up.MeasureMibPerSecond(), 32 + 4 * commit_rate, 8);
+  EXPECT_NEAR(scan.MeasureMibPerSecond(), 4 + 4 * commit_rate, 8);
+
+  commits.Stop();
+  device_.GetWorld().RunFor(100ms);
+  EXPECT_LT(scan.MeasureMibPerSecond(), 10);
 }
 
 TEST_F(IoSchedulerTest, HighestUrgencyRaisesTheFloorOfCleaning) {
