@@ -13,3 +13,8 @@
 **Cost.** The last cursor of `read_changes(since, until)` no longer equals the bytes of `until`. The manual never promised that, but two tests relied on it; they now compare the positions.
 
 **Test.** `test_cursor_of_another_version_has_expired` in `tests/python/test_python_changes.py`.
+
+## The first call
+
+An independent model tester of the clients then followed the manual, which said to open the table again before each call. A publication between the scan and the first call left a mirror with the rows of the old version, and no error.
+The stream cannot tell which version its caller has scanned, and following a new version from a cut is legitimate. The manual was wrong, and now says to pass a cut only to the handle that was scanned.

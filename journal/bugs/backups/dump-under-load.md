@@ -1,9 +1,9 @@
-# A dump still does not finish beside 32,000 updates per second and lookups from flash
+# A dump did not finish beside 32,000 updates per second and lookups from flash
 
 **Found by** an independent model tester of backups. Three nodes with 128 MiB of memory and 900 MiB of disk held 800,000 values of 512 bytes, and served 30,000 uniform lookups per second.
-The dump reached at most 15%, and fell back to 0%. **It is not fixed.**
+The dump reached at most 15%, and fell back to 0%.
 
-**Cause.** A trace of each read of changes showed this cycle:
+**First analysis.** A trace of each read of changes showed this cycle:
 
 1. A sweep reads each node's whole log since the last one, with one read of at most 128 KiB in flight per partition. That was hardly faster than the log grew.
 2. A long sweep earns the scans as long a pause, after which the nodes no longer retain the entries. The next sweep must search the logs.
@@ -18,4 +18,26 @@ The dump reached at most 15%, and fell back to 0%. **It is not fixed.**
 
 Neither was kept, since each costs lookups and did not end the bug. With the floors raised, the latency of the single read in flight appears to be the limit.
 
-**Next.** Read ahead in `LogReader`, or request several ranges of one log at once, together with the floors. Let a sweep read only the leader's share of a log. Measure on an idle disk.
+## The cause
+
+That last guess was wrong. With the floors following the writes, the dump kept up until the cleaner started. From then on, a page of the log took either 4 or about 30 ms.
+`ExtentReader` has one budget of 256 to 512 KiB for a partition's background reads, and the cleaner's jobs overtake all others. They keep their buffers while the scheduler paces them, so
+streams, scans and copies all ran at the cleaner's pace, whatever their own floors were.
+
+| Change, each on top of the kept ones above it | Result, one run each | Kept |
+|---|---|---|
+| None | 3% after 40 s | |
+| Each committed byte lets transfers, streams and scans read four, and they keep a depth of four beside queued lookups | 80% after 25 s, with growing sweeps | Yes |
+| Scans get at most 1 s between sweeps, and a read of the log has up to 512 KiB | 79% after 40 s | Only the first |
+| A class without an active read does not wait for the buffers of the others | **Finished in 27 s,** with a spool of 217 MiB | Yes |
+
+A pause as long as the last sweep lets the sweeps grow unless they are twice as fast as the writers, so the limit of 1 s stays. The credit is per core, and needs no clock and no shared state.
+
+**Cost.** The median of each second's lookup p99 was 6.8 ms before that dump and 17 ms during it. In four other runs with the credit, it rose from 5 to between 7 and 8 ms. Other work used the same disk, with a load
+average of 20 to 50, so these are indicative. Any client's scan gets the credit, not only a dump's. Each further class can add one read's buffer, within the partition's allowance for two large records.
+
+**Tests.** `LogReadDoesNotWaitForTheBuffersOfAnotherClass` and `TransfersAndScansOutrunTheCommitsOfTheirCore`. The soak now fails if a dump exceeds its timeout.
+
+## What remains
+
+The spool has every write until the cut, so it grows for as long as a caller of `start_dump` delays that. A dump fails with its cause if the catalog changes during every cut until the timeout.

@@ -1,6 +1,6 @@
 # Moving a large, busy slot
 
-This problem is open in 0.4.0. The choice below was built, and is not merged.
+The choice below was built for 0.4.0 and not merged. [A simpler form](../../bugs/replication/busy-slot-move-delays-updates.md) is in 0.5.0.
 
 ## Problem
 

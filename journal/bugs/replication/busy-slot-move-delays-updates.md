@@ -1,0 +1,15 @@
+# The move of a large, busy slot delayed its updates by over 10 s
+
+**Found by** a benchmark of 0.3.0, and again by an independent model tester under stress: 600,000 uncached keys in one slot, under 40,000 lookups and 20,000 updates per second.
+
+**Cause.** Writers got one entry per copied key, and the copy was paced to 8,000 reads per second.
+
+**Fix.** Writes delay a copy only if they compete for its link or its receiver, or add keys to scan. While the receiver keeps up and the slot has gained no more keys than were copied, writers get
+eight entries per key. The copy's rate also [follows the writes](../backups/dump-under-load.md), which replaces the rule on urgency of [the first design](../../decisions/replication/copy-of-a-busy-slot.md).
+That design required three voters. The receiver's backlog is what that stood for, so a rebuild gets the larger grant too.
+
+**Result.** In one run of the tester's script, the slowest update took 0.1 s instead of 12 s, and the slowest lookup 0.07 s.
+
+**Cost.** A copy can forward eight times as many writes.
+
+**Test.** `CopyThatItsScanLimitsDoesNotHoldOverwrites`.
