@@ -9,6 +9,7 @@ from collections.abc import Callable, Iterable, Mapping, Set
 from typing import Any, Generic, TypeVar, Union
 
 import numpy as np
+from numpy.lib.recfunctions import repack_fields
 from numpy.typing import NDArray
 
 from slotkv import _native
@@ -24,6 +25,7 @@ TimeToLive = float | datetime.timedelta | None
 Result = TypeVar("Result")
 
 _OK_STATUS = bytes([Status.OK])
+_NUMBER_FORMATS = frozenset("?cbBhHiIlLqQfd")  # Of the module struct.
 
 
 class Omitted(enum.Enum):
@@ -90,15 +92,22 @@ def copy_bytes(value: Bytes) -> Bytes:
     """Returns the bytes of a buffer, in C order, and any other `value` unchanged.
 
     The native module calls it too, and refuses a result that is neither bytes nor str. So a NumPy
-    number or an array of strings or objects is no buffer here: its bytes are not what it denotes.
+    number, or an array with strings, pointers or gaps between its fields, is no buffer here: its
+    bytes are not what it denotes.
     """
     if isinstance(value, (np.ndarray, np.void)):
         dtype = value.dtype
         if dtype.hasobject or dtype.kind in "SU" or (value.ndim == 0 and dtype.kind != "V"):
             return value
+        if dtype.names and repack_fields(dtype, recurse=True).itemsize != dtype.itemsize:
+            return value
         check_unmasked(value, "the array")
         return value.tobytes()
-    return bytes(value) if isinstance(value, BUFFER_TYPES) else value
+    if isinstance(value, (bytearray, memoryview)):
+        return bytes(value)
+    if isinstance(value, BUFFER_TYPES) and memoryview(value).format.lstrip("<>") in _NUMBER_FORMATS:
+        return bytes(value)
+    return value
 
 
 def _check_unpadded(values: object, parameter: str) -> None:
@@ -115,8 +124,14 @@ def _check_unpadded(values: object, parameter: str) -> None:
         )
 
 
+def _is_one_value(value: object) -> bool:
+    return isinstance(value, (str, bytes, bytearray, memoryview)) or (
+        isinstance(value, ctypes.Array) and value._type_ is ctypes.c_char
+    )
+
+
 def _check_key_collection(keys: Iterable[Any]) -> None:
-    if isinstance(keys, (str, bytes, bytearray, memoryview)):
+    if _is_one_value(keys):
         raise TypeError(f"keys must be an iterable of keys, not one {type(keys).__name__}")
     _check_unpadded(keys, "keys")
 
@@ -158,7 +173,7 @@ def _create_write_call(
         if len(keys) > 1 and len(set(keys)) < len(keys):
             raise ValueError("a call with a condition or keep_ttl must not repeat a key")
         if if_equal is not None:
-            if isinstance(if_equal, (str, bytes, bytearray, memoryview, Mapping, Set)):
+            if _is_one_value(if_equal) or isinstance(if_equal, (Mapping, Set)):
                 raise TypeError("if_equal must be a sequence with one value for each key, in order")
             _check_unpadded(if_equal, "if_equal")
             expected_values = [copy_bytes(value) for value in if_equal]

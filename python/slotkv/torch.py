@@ -14,7 +14,8 @@ from typing import Any, Literal
 import numpy as np
 import torch
 from numpy.typing import NDArray
-from torch.fx.experimental.proxy_tensor import get_proxy_mode
+from torch.fx.experimental import proxy_tensor
+from torch.utils._python_dispatch import _get_current_dispatch_mode_stack
 
 from slotkv import _native
 from slotkv._arrays import convert_ids
@@ -64,43 +65,49 @@ class _Prefetch:
     lookup: "concurrent.futures.Future[_Lookup]" = dataclasses.field(init=False)
 
 
-class _BackwardPass:
-    """The steps of one backward(). None starts before its end, so none outlasts its failure."""
-
-    def __init__(self) -> None:
-        self.steps: list[Callable[[], None]] = []
-
-    def apply_steps(self) -> None:
-        futures = [_submit(step) for step in self.steps]
-        errors = [error for future in futures if (error := future.exception()) is not None]
-        if errors:
-            # A trainer that skips invalid gradients must still learn of a failed request.
-            raise max(errors, key=lambda error: (isinstance(error, UnknownOutcomeError),
-                                                 not isinstance(error, _GRADIENT_ERRORS)))
-
-
-# Guards the next two collections, and each module's queue of prefetches.
+# Guards the next collection, and each module's queue of prefetches.
 _LOCK = threading.Lock()
 _PREFETCHES: "weakref.WeakSet[_Prefetch]" = weakref.WeakSet()
-# By the ID of PyTorch's graph task, whose final callback owns the value.
-_BACKWARD_PASSES: "weakref.WeakValueDictionary[int, _BackwardPass]" = weakref.WeakValueDictionary()
 os.register_at_fork(before=_LOCK.acquire, after_in_parent=_LOCK.release,
                     after_in_child=_LOCK.release)
 
 
+def _queue_callback(function: Callable[..., None], *arguments: Any) -> None:
+    """Runs `function` at the end of this thread's backward pass, after all earlier callbacks."""
+    torch.autograd.Variable._execution_engine.queue_callback(lambda: function(*arguments))
+
+
+def _is_in_backward_pass() -> bool:
+    if hasattr(torch._C, "_current_graph_task_id"):  # PyTorch 1.13 lacks it.
+        return bool(torch._C._current_graph_task_id() != -1)
+    try:
+        _queue_callback(lambda: None)
+    except RuntimeError:
+        return False
+    return True
+
+
+def _await_step(future: "concurrent.futures.Future[None]") -> None:
+    if (error := future.exception()) is not None:
+        # A trainer that skips invalid gradients must still learn of a failed request.
+        rank = (not isinstance(error, UnknownOutcomeError)) + isinstance(error, _GRADIENT_ERRORS)
+        _queue_callback(_raise_error, error, rank)
+
+
+def _raise_error(error: BaseException, rank: int) -> None:
+    """The errors of a lower `rank` come first."""
+    if rank == 0:
+        raise error
+    _queue_callback(_raise_error, error, rank - 1)
+
+
 def _queue_step(step: Callable[[], None]) -> None:
-    """Requires a backward pass on this thread."""
+    """At the end of this thread's backward pass, all steps start, all end, and then one raises."""
     compiler = sys.modules.get("torch._dynamo.compiled_autograd")
     if getattr(compiler, "in_compiled_autograd_region", False):
         raise RuntimeError("EmbeddingBag does not support compiled autograd, which would skip its "
                            "steps")
-    task_id = torch._C._current_graph_task_id()
-    with _LOCK:
-        backward_pass = _BACKWARD_PASSES.get(task_id)
-        if backward_pass is None:
-            backward_pass = _BACKWARD_PASSES[task_id] = _BackwardPass()
-            torch.autograd.Variable._execution_engine.queue_callback(backward_pass.apply_steps)
-        backward_pass.steps.append(step)
+    _queue_callback(lambda: _queue_callback(_await_step, _submit(step)))
 
 
 def _apply_step(
@@ -114,6 +121,16 @@ def _apply_step(
             for prefetch in _PREFETCHES:
                 if prefetch.key[0].version == table.version:
                     prefetch.is_stale |= np.isin(prefetch.input_ids, ids)
+
+
+def _is_proxy_tracing() -> bool:
+    if hasattr(proxy_tensor, "get_proxy_mode"):  # Only it sees a mode that precedes the dispatch.
+        return proxy_tensor.get_proxy_mode() is not None
+    return any(isinstance(mode, proxy_tensor.ProxyTorchDispatchMode)
+               for mode in _get_current_dispatch_mode_stack())
+
+
+_disable_compiler = torch.compiler.disable if hasattr(torch, "compiler") else lambda method: method
 
 
 def _convert_padding_id(padding_idx: int) -> int:
@@ -172,7 +189,7 @@ class EmbeddingBag(torch.nn.Module):
     def extra_repr(self) -> str:
         return f"{self.table!r}, mode={self.mode!r}, learning_rate={self.learning_rate}"
 
-    @torch.compiler.disable
+    @_disable_compiler
     def prefetch(self, input: torch.Tensor) -> None:
         """Starts to read the rows for a later call with an equal `input`. Any thread may call it.
 
@@ -190,17 +207,17 @@ class EmbeddingBag(torch.nn.Module):
             if len(self._prefetches) > _MAX_PREFETCH_COUNT:
                 self._prefetches.popleft().lookup.cancel()
 
-    @torch.compiler.disable  # TorchDynamo would trace the client's NumPy code, and fails in it.
+    @_disable_compiler  # TorchDynamo would trace the client's NumPy code, and fails in it.
     def forward(
         self,
         input: torch.Tensor,
         offsets: "torch.Tensor | None" = None,
         per_sample_weights: "torch.Tensor | None" = None,
     ) -> torch.Tensor:
-        if torch.jit.is_tracing() or get_proxy_mode() is not None:
+        if torch.jit.is_tracing() or _is_proxy_tracing():
             raise RuntimeError("EmbeddingBag cannot be traced: the trace would return the rows of "
                                "the example for every input")
-        if torch._C._current_graph_task_id() != -1:
+        if _is_in_backward_pass():
             raise RuntimeError(
                 "EmbeddingBag was called during backward(), as by activation checkpointing, and "
                 "its rows may have changed since the forward pass; call it outside checkpoint(), "
@@ -259,18 +276,23 @@ class EmbeddingBag(torch.nn.Module):
         _queue_step(functools.partial(_apply_step, table, ids, gradients, self.learning_rate))
 
 
-_set_requires_grad_of_parameters = torch.nn.Module.requires_grad_
+def _wrap_requires_grad(bag_class: type[EmbeddingBag]) -> None:
+    """PyTorch's method visits only parameters, and calls no method or hook of a submodule.
+
+    A dummy parameter would invalidate saved optimizer states, and DistributedDataParallel would
+    await it. The wrapper uses no global, since a reload of this module rebinds those.
+    """
+    set_for_parameters = torch.nn.Module.requires_grad_
+
+    @functools.wraps(set_for_parameters)
+    def set_requires_grad(self: torch.nn.Module, requires_grad: bool = True) -> torch.nn.Module:
+        set_for_parameters(self, requires_grad)
+        for module in self.modules():
+            if isinstance(module, bag_class):
+                module._requires_grad = requires_grad
+        return self
+
+    setattr(torch.nn.Module, "requires_grad_", set_requires_grad)
 
 
-@functools.wraps(_set_requires_grad_of_parameters)
-def _set_requires_grad(self: torch.nn.Module, requires_grad: bool = True) -> torch.nn.Module:
-    _set_requires_grad_of_parameters(self, requires_grad)
-    for module in self.modules():
-        if isinstance(module, EmbeddingBag):
-            module._requires_grad = requires_grad
-    return self
-
-
-# PyTorch's method visits only parameters, and calls no method or hook of a submodule. A dummy
-# parameter would invalidate saved optimizer states, and DistributedDataParallel would await it.
-setattr(torch.nn.Module, "requires_grad_", _set_requires_grad)
+_wrap_requires_grad(EmbeddingBag)

@@ -3,6 +3,7 @@
 import json
 import pathlib
 import tarfile
+import time
 
 from harness.programs import MAX_KEY_BYTES, MAX_VALUE_BYTES
 
@@ -13,6 +14,7 @@ ARCHIVE_PEER_PORTS = range(ARCHIVE_BASE_PORT + 40, ARCHIVE_BASE_PORT + 43)
 KEY_SIZES = (8, 15, 16, 17, 64, MAX_KEY_BYTES)
 EXPIRING_KEY_PREFIX = b"ttl-"
 FIRST_EXPIRY_TIME_MS = 2**42  # In the year 2109.
+MAX_WRITE_SECONDS = 600  # From the creation of an archived cluster to its last write.
 # A dump has the rows of its release's archive.
 DUMP_SUFFIX = ".dump.xz"
 
@@ -67,11 +69,23 @@ def write_rows(client, rows):
     pipeline.execute()
 
 
-def check_rows(client, expected_rows):
+def compute_max_expiry_shift_ms(release):
+    """From 0.4.0 on, an archive has slot clocks, which do not count the time between two boots."""
+    if release in (None, "0.1.0", "0.2.0", "0.3.0"):
+        return 0
+    with tarfile.open(get_archive_path(release)) as archive:
+        creation_time = archive.next().mtime  # Of cluster.json, which precedes every write.
+    return 1000 * (abs(time.time() - creation_time) + MAX_WRITE_SECONDS)
+
+
+def check_rows(client, expected_rows, release=None):
+    """`release` names the archive from which the cluster was started, if any."""
     pipeline = client.pipeline()
     for key in expected_rows:
         pipeline.get(key)
     assert dict(zip(expected_rows, pipeline.execute())) == expected_rows
+    max_shift_ms = compute_max_expiry_shift_ms(release)
     for key, value in expected_rows.items():
         if value is not None and get_expiry_time_ms(key):
-            assert client.pexpiretime(key) == get_expiry_time_ms(key), key
+            shift_ms = client.pexpiretime(key) - get_expiry_time_ms(key)
+            assert shift_ms % 1000 == 0 and abs(shift_ms) <= max_shift_ms, (key, shift_ms)

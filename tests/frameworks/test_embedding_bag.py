@@ -175,6 +175,16 @@ def test_requires_grad_freezes_the_rows(client):
     assert read_row(module) == -1
 
 
+def test_requires_grad_survives_a_reload(shared_cluster, python_environment):
+    source = """if True:
+        import importlib, torch, slotkv.torch
+        importlib.reload(slotkv.torch)
+        assert not torch.nn.Linear(1, 1).requires_grad_(False).weight.requires_grad
+    """
+    shared_cluster.programs.run_command(sys.executable, "-c", source,
+                                        environment=python_environment)
+
+
 def test_call_without_a_gradient_takes_no_step(client):
     used, unused = create_module(client), create_module(client)
     output = checkpoint(lambda rows, _: rows * 1, used(INPUT), unused(INPUT), use_reentrant=True)

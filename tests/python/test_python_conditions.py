@@ -50,13 +50,24 @@ def test_array_is_copied_before_an_iterator_refills_it(client):
 @pytest.mark.parametrize("value", [
     np.int64(7), np.array(7), np.array([b"a"], object), np.array(["a"]), np.array([b"a"]),
     np.zeros(1, [("field", object)]), np.ma.array([1], mask=[True]),
-], ids=["scalar", "0-d", "object", "unicode", "bytes", "object_field", "masked"])
+    np.zeros(1, "u1,u1,u1")[["f0", "f2"]], (ctypes.c_char_p * 1)(b"a"), (ctypes.py_object * 1)(1),
+    (ctypes.POINTER(ctypes.c_int) * 1)(), array.array("u", "a"),
+], ids=["scalar", "0-d", "object", "unicode", "bytes", "object_field", "masked", "omitted_field",
+        "c_char_p", "py_object", "pointer", "wchar"])
 def test_array_whose_bytes_are_not_its_contents_is_refused(client, value):
     with pytest.raises((TypeError, ValueError), match="value must be|masked"):
         client.put("refused", value)
     with pytest.raises((TypeError, ValueError), match="key must be|masked"):
         client.delete_many([value], if_equal=["value"])
     assert client.get("refused") is None
+
+
+def test_string_buffer_is_one_key(client):
+    key = ctypes.create_string_buffer(b"ax", 2)
+    client.put(key, "value")
+    with pytest.raises(TypeError, match="not one"):
+        client.delete_many(key)
+    assert client.get("ax") == b"value"
 
 
 def test_byte_string_array_does_not_lose_trailing_zero_bytes(client):

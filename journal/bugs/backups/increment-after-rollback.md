@@ -25,4 +25,4 @@ A rollback that also restores the processes' memory is not detected.
 
 **Test.** `test_increment_after_a_rollback_to_a_cold_copy_has_the_new_history` in `tests/integration/test_cluster_history.py`.
 
-**Still open, a regression.** An independent model tester of that fix showed a client that never recovers after a rollback: its timeout is 2 s, and it pauses for 5 s between calls. `Core::RecordMisrouting()` needs 4 s of misrouting, and starts again after a gap of 4 s. `bug_sparse_client_ignores_maps_after_rollback` is expected to fail.
+**A regression.** A client with short, rare calls [did not recover after a rollback](../client/rare-calls-ignore-rolled-back-map.md).

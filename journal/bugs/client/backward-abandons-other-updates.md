@@ -4,7 +4,7 @@
 
 **Cause.** Each update started in its gradient hook, and queued its own wait as a final callback. PyTorch stops at the first callback that raises, and runs none if a node of the graph raises.
 
-**Fix.** The hooks only collect the steps. One callback per backward pass starts them all, awaits them all, and raises an unknown outcome before another failed request, and that before an invalid gradient. A pass that fails earlier has started nothing. The callback owns the collection, and a weak dictionary finds it by the ID of PyTorch's graph task, so a failed pass leaks nothing.
+**Fix.** The hooks only collect the steps. Final callbacks start them all, await them all, and raise an unknown outcome before another failed request, and that before an invalid gradient. A pass that fails earlier has started nothing. Each callback queues the next phase of its step, so the queue's order separates the phases. A first version grouped the steps by the ID of the graph task, which [PyTorch 1.13 lacks](make-fx-records-rows.md).
 
 **Rejected.** Keeping the early start, and letting the next `forward()` await and report leftovers. A `take_cut()` after the exception could still divide the step, and the error would surface in an unrelated call.
 

@@ -7,6 +7,7 @@
 **First fix.** The module overrode the method. That missed a parent's call, which is the usual one.
 
 **Fix.** Importing `slotkv.torch` wraps `torch.nn.Module.requires_grad_`, which then also visits each `EmbeddingBag` below its receiver. A model without one behaves as before.
+An independent model tester of that fix reloaded the module, after which the wrapper called itself. It now keeps the original in a closure.
 
 **Tried and rejected: an empty parameter.** It receives the flag, also from a loop over `parameters()`. With PyTorch 2.13, an Adam state that was saved without it no longer loaded,
 and `DistributedDataParallel` failed at the second step, because the parameter got no gradient. A zero gradient would cure the second only for a module that runs in every step and is not frozen by `learning_rate`.
