@@ -34,7 +34,7 @@ def test_released_cluster_opens_and_accepts_writes(cluster, tmp_path, release):
 
     cluster.run_local("start")
     cluster.wait_until_settled()
-    check_rows(cluster.connect_to_cluster(), rows)
+    check_rows(cluster.connect_to_cluster(), rows, release)
     check_tables(cluster, tmp_path, get_table_states(release))
     cluster.run_cli("cluster", "verify")
     plain_keys = {key for key in read_values(cluster)
@@ -47,7 +47,7 @@ def test_released_cluster_opens_and_accepts_writes(cluster, tmp_path, release):
     write_rows(cluster.connect_to_cluster(), changes)
     cluster.run_local("stop")
     cluster.run_local("start")
-    check_rows(cluster.connect_to_cluster(), rows | changes)
+    check_rows(cluster.connect_to_cluster(), rows | changes, release)
     check_tables(cluster, tmp_path, get_table_states(release))
 
 
