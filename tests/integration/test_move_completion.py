@@ -31,15 +31,16 @@ def test_move_waits_until_every_node_has_applied_the_map(programs):
     assert next(applied_versions) == 8
 
 
-def test_move_fails_if_the_receiver_dies_and_keeps_its_votes(programs):
+def test_move_fails_if_the_receiver_dies_and_keeps_its_votes(programs, cluster):
     receiver = {}
 
     def build_reply(node, request):
         if request["command"] == "move-slots":
-            # The address belongs to another node now.
-            receiver.update(state="down", target_leaders=10, address=addresses[1])
+            # No process listens on the address of the cluster, which is never started.
+            receiver.update(state="down", target_leaders=10, address=cluster.seed)
             return {"version": 5, "replica_moves": 0, "leader_moves": 10}
-        return build_status(node, addresses, **receiver)
+        # Without the receiver, no quorum confirms the map.
+        return build_status(node, addresses, **receiver) | {"applied_version": 4}
 
     with serve_admin_requests(2, build_reply) as addresses:
         error = programs.get_error(*MOVE_COMMAND, addresses[1])

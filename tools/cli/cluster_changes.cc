@@ -6,6 +6,7 @@
 #include <future>
 #include <map>
 #include <set>
+#include <utility>
 
 #include "tools/cli/resp_connection.h"
 #include "tools/common/errors.h"
@@ -190,8 +191,12 @@ std::string DescribeShortfall(const json& initial_status, const json& status,
 void WaitForAppliedMap(ClusterSession& session, MapVersion version, Deadline deadline) {
   const Deadline reply_deadline = GetDeadline(kReplyTimeoutSeconds);
   std::set<NodeId> finished_nodes;
+  bool has_warned = false;
   WaitUntil(deadline, [&]() -> std::string {
     const json status = session.Execute({{"command", "status"}});
+    if (!status.value("map_confirmed", true) && !std::exchange(has_warned, true)) {
+      fmt::print(stderr, "Waiting for a quorum of the nodes; see `slotkv cluster status`\n");
+    }
     for (const json& node : status.at("nodes")) {
       const NodeId id = node.at("id");
       if (node.at("state") != "up" || finished_nodes.contains(id)) continue;
@@ -241,11 +246,13 @@ std::string WaitForMoves(const ChangeFlags& flags, ClusterSession& session, cons
     }
     return moves;
   });
-  WaitForAppliedMap(session, status.at("version"), deadline);
   // After a cancellation, the controller may move replicas to restore the rack rule.
   const ReplicaCounts planned_counts =
       flags.is_cancel ? ReplicaCounts() : plan.value("planned_replicas", ReplicaCounts());
-  return DescribeShortfall(session.GetInitialStatus(), status, planned_counts, unplaced_counts);
+  std::string shortfall =
+      DescribeShortfall(session.GetInitialStatus(), status, planned_counts, unplaced_counts);
+  if (shortfall.empty()) WaitForAppliedMap(session, status.at("version"), deadline);
+  return shortfall;
 }
 
 void RunMoves(const ChangeFlags& flags, const json& request) {

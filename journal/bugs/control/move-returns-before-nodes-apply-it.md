@@ -9,6 +9,8 @@
 
 **Fix.** `status` has `applied_version`. `move-slots`, `drain` and `rebalance` wait until each node that is up has reached the version that ended the moves. They fail if a failed node lacks its leaders.
 
+My first version reported that only after the wait, which never ends if the receiver's death has taken the map's quorum.
+
 **Cost.** One more request per node. A node that is up but does not answer the operator's machine delays the command by 10 s, and causes a warning.
 
 **Not changed.** The leader balancer may move a busy slot again, at any time.

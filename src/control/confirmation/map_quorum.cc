@@ -76,14 +76,18 @@ NodeSet SelectQuorumNodes(const SlotMap& map, const NodeSet& reachable_nodes) {
   const NodeSet& voters = data_nodes.GetVoters();
   const size_t min_node_count = std::max(kReplicaCount, voters.count() / 2 + 1);
   NodeSet nodes = LimitLargestRack(map, voters & ~down_nodes, min_node_count);
+  // A failed voter may stay, but never returns: the running nodes might be no quorum with it.
+  const std::vector<QuorumSet>& sets = map.lineage.quorum_sets;
+  const NodeSet failed_members = down_nodes & (sets.empty() ? voters : sets.back().nodes);
   for (const NodeSet& substitutes : {running_nodes & data_nodes.GetTargets(), running_nodes,
-                                     down_nodes & reachable_nodes, voters}) {
+                                     down_nodes & reachable_nodes, failed_members & voters}) {
     for (const NodeId node : protocol::ListNodes(substitutes & ~nodes)) {
       if (nodes.count() >= min_node_count) return nodes;
       nodes.set(node);
     }
   }
-  return nodes;
+  // A single node would be a quorum with an old disk.
+  return nodes.count() < 2 ? nodes | failed_members : nodes;
 }
 
 bool HasFinalQuorumSet(const SlotMap& map) {

@@ -350,6 +350,10 @@ void MetadataClient::RestoreMetadata(bool is_forced, RestoreCallback on_done) {
     }
     if (!has_quorum) {
       OverrideQuorum(map, contributors);
+      // The next map would otherwise add the stopped nodes to the quorum set again.
+      for (auto& [node, info] : map.nodes) {
+        if (!contributors[node]) info.state = protocol::NodeState::kDown;
+      }
       map.catalog.ConfirmBatch(map.version);  // Only the missing nodes may know that it was.
     }
     if (nodes.empty()) return CommitRestoredMap(*stored, map, std::move(on_done));

@@ -376,6 +376,17 @@ TEST(MapQuorumTest, SetHasTheRunningVotersAndFewSubstitutes) {
   EXPECT_EQ(SelectQuorumNodes(map), 0b000110);
 }
 
+TEST(MapQuorumTest, FailedNodeStaysInTheSetOrOutOfIt) {
+  SlotMap map = CreateActiveMap(4);
+  for (const NodeId node : {0, 1}) map.nodes[node].state = NodeState::kDown;
+  map.lineage.quorum_sets = {{.nodes = 0b1110}};
+  EXPECT_EQ(SelectQuorumNodes(map), 0b1110);
+  map.lineage.quorum_sets = {{.nodes = 0b1100}};
+  EXPECT_EQ(SelectQuorumNodes(map), 0b1100);
+  map.nodes[3].state = NodeState::kDown;
+  EXPECT_EQ(SelectQuorumNodes(map), 0b1100);
+}
+
 class MapChainTest : public testing::Test {
  protected:
   MapChainTest() { confirmation_.AddMap(latest_map_, /*is_descendant=*/false); }

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "control/confirmation/map_quorum.h"
+#include "control/membership/data_nodes.h"
 #include "tests/unit/control/agent_cluster.h"
 
 namespace slotkv::control {
@@ -72,6 +73,32 @@ TEST(QuorumWaitTest, NewClusterDoesNotStartTwice) {
   EXPECT_TRUE(cluster.ReadMap().initial_nodes.empty());
   EXPECT_EQ(cluster.ReadMap().GetAssignment(0).active.epoch, 0);
 }
+
+// The parameter is whether etcd has lost its data too.
+class ForcedQuorumTest : public testing::TestWithParam<bool> {};
+
+TEST_P(ForcedQuorumTest, TwoOfSixNodesKeepConfirmingMaps) {
+  AgentCluster cluster(6);
+  ASSERT_TRUE(cluster.WaitUntilSettled());
+  for (const NodeId node : {1, 2, 4, 5}) cluster.KillNode(node);
+  nlohmann::json request = {
+      {"command", "force-recover"}, {"confirm", true}, {"stopped_nodes", {1, 2, 4, 5}}};
+  if (GetParam()) {
+    cluster.etcd.SetContents({});
+    request = {{"command", "restore-metadata"}, {"force", true}};
+  }
+  cluster.world.RunFor(20s);
+  ASSERT_EQ(cluster.ExecuteAdmin(0, request).status(), absl::OkStatus());
+  cluster.world.RunFor(20s);
+  EXPECT_EQ(GetQuorumNodes(cluster.ReadMap()), 0b001001);
+  EXPECT_EQ(cluster.GetPublishedMap().version, cluster.ReadMap().version);
+
+  for (const NodeId node : {1, 2, 4, 5}) cluster.StartNode(node);
+  ASSERT_TRUE(cluster.WaitUntilSettled());
+  EXPECT_EQ(GetQuorumNodes(cluster.ReadMap()), DataNodes(cluster.ReadMap()).GetVoters());
+}
+
+INSTANTIATE_TEST_SUITE_P(Commands, ForcedQuorumTest, testing::Bool());
 
 TEST(QuorumWaitTest, StatusNamesTheAwaitedNodes) {
   AgentCluster cluster(4);
