@@ -34,8 +34,8 @@ constexpr size_t kMinCostBytes = 4 * kKiB;  // A smaller operation costs the dev
 constexpr size_t kBackgroundPieceCount = 2;
 // For this long after a small lookup has waited for its turn, the device counts as congested.
 constexpr Duration kCongestionDuration = 100ms;
-// A transfer or scan then has one piece in the device for this many lookups of that core, and at
-// least as many as the lookups' lowest depth.
+// The transfers or scans of all cores then have one piece in the device for this many lookups of
+// that core, and kRejoin has one for each. Each core gets at least the lookups' lowest depth.
 constexpr size_t kLookupsPerPiece = 4;
 // Beside small lookups, this many bytes of large values count as one bulk lookup.
 constexpr size_t kBulkBytesPerDepth = 16 * kKiB;
@@ -306,7 +306,8 @@ class alignas(kCacheLineBytes) CoreScheduler final : public IoScheduler {
       return SIZE_MAX;
     }
     const size_t depth = device_.congested_depth.load(std::memory_order_relaxed);
-    return std::max<size_t>(depth / kLookupsPerPiece / device_.activities.size(),
+    const size_t lookup_count = io_class == IoClass::kRejoin ? 1 : kLookupsPerPiece;
+    return std::max<size_t>(depth / lookup_count / device_.activities.size(),
                             io::DepthController::kMinDepth);
   }
 

@@ -148,11 +148,15 @@ TEST_F(IoSchedulerTest, SmallBackgroundReadsRunInParallel) {
 TEST_F(IoSchedulerTest, TransfersYieldToTheQueuedLookupsOfAnyCore) {
   SlowDownDevice();
   ReadStream rejoin(device_, 1, IoClass::kRejoin, 512, 100);
+  ReadStream catch_up(device_, 1, IoClass::kCatchUp, 512, 100);
   ReadStream lookups(device_, 0, IoClass::kLookup, 512, 1000);
   // Just above the lookups' target latency, their depth settles at 21.
   device_.SetLatency(2100us);
   device_.GetWorld().RunFor(1s);
-  EXPECT_GE(lookups.MeasureRate(200ms), 3 * rejoin.MeasureRate(200ms));
+  const double lookup_rate = lookups.MeasureRate(200ms);
+  EXPECT_GE(lookup_rate, 3 * catch_up.MeasureRate(200ms));
+  // One of the two cores has this share.
+  EXPECT_NEAR(rejoin.MeasureRate(200ms), lookup_rate / 2, lookup_rate / 10);
 
   // At the lowest depth, neither starves.
   device_.SetLatency(4ms);
