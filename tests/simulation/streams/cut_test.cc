@@ -15,10 +15,10 @@ using namespace std::chrono_literals;
 using protocol::StreamItemType;
 using testing::HasSubstr;
 
-Scenario MakeScenario(size_t node_count) {
+Scenario MakeScenario(size_t node_count, size_t slot_count) {
   return {.node_count = node_count,
           .initial_node_count = node_count,
-          .slot_count = node_count,
+          .slot_count = slot_count,
           .rack_count = 1,
           .sector_bytes = 512,
           .memory_bytes = 3500 * kKiB,
@@ -31,7 +31,7 @@ Scenario MakeScenario(size_t node_count) {
           .follower_reads = FollowerReads::kAllSlots};
 }
 
-// A settled cluster with one slot per node, and one key per slot.
+// A settled cluster with one key per slot, and by default one slot per node.
 class TestCluster {
  public:
   struct Latencies {
@@ -39,11 +39,13 @@ class TestCluster {
     Duration maximum{};
   };
 
-  explicit TestCluster(size_t node_count) : context_(/*seed=*/1, MakeScenario(node_count)) {
+  explicit TestCluster(size_t node_count) : TestCluster(node_count, node_count) {}
+  TestCluster(size_t node_count, size_t slot_count)
+      : context_(/*seed=*/1, MakeScenario(node_count, slot_count)) {
     spdlog::set_level(spdlog::level::off);
-    for (size_t number = 0; keys_.size() < node_count; ++number) {
+    for (size_t number = 0; keys_.size() < slot_count; ++number) {
       const std::string key = std::to_string(number);
-      if (const SlotId slot = protocol::ComputeSlot(key); slot < node_count) keys_[slot] = key;
+      if (const SlotId slot = protocol::ComputeSlot(key); slot < slot_count) keys_[slot] = key;
     }
     while (!cluster_.admin.PollStatus(0, AdminClient::Condition::kSettled, {})) RunFor(100ms);
   }
@@ -68,6 +70,12 @@ class TestCluster {
   void RunClient(std::function<void(Client&)> function) {
     coordinator_.Start(std::move(function));
     ASSERT_TRUE(context_.world.RunUntil([this] { return !coordinator_.IsRunning(); }, 1h));
+  }
+
+  void PutRandomKeys(Client& client, size_t count, std::string_view value) {
+    while (count-- > 0) {
+      ASSERT_EQ(client.Put(keys_[context_.random.DrawBelow(keys_.size())], value), Status::kOk);
+    }
   }
 
   // Runs `function` in a loop on a second client while the first one runs `main_function`.
@@ -243,6 +251,23 @@ TEST(CutTest, UnavailableSlotFailsCutsButNotOtherStreams) {
     EXPECT_EQ(item.status, item.cursor.slot == 1 ? Status::kTimeout : Status::kOk);
     EXPECT_EQ(item.changes.empty(), item.cursor.slot == 1);
   }
+}
+
+TEST(CutTest, ExpiredCursorIsReportedBeforeAWholeLogIsRead) {
+  constexpr size_t kNodeCount = 5;
+  TestCluster cluster(kNodeCount, /*slot_count=*/512);
+  cluster.RunClient([&](Client& client) {
+    ChangeStream stream(client, {}, TakeCut(client).cut);
+    cluster.PutRandomKeys(client, 12'000, "value");
+    for (NodeId node = 0; node < kNodeCount; ++node) {
+      cluster.GetHost(node).GetMachine().GetDisk().GetConditions().latency = {50ms, 50ms};
+    }
+    const Instant start_time = cluster.GetTime();
+    Status status = Status::kOk;
+    while (status == Status::kOk && !stream.IsDone()) status = stream.ReadPages();
+    EXPECT_EQ(status, Status::kCursorExpired);
+    EXPECT_LT(cluster.GetTime() - start_time, 15s);
+  });
 }
 
 // See journal/measurements/streams/cuts-and-streams.md. It takes minutes.
