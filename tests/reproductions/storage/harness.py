@@ -3,13 +3,11 @@
 Environment: SLOTKV_BIN (programs), BASE_PORT (first of at most 30 ports).
 """
 
-import binascii
 import json
 import os
 import shutil
 import signal
 import socket
-import struct
 import subprocess
 import sys
 import tempfile
@@ -20,8 +18,6 @@ from pathlib import Path
 BIN_DIRECTORY = Path(os.environ.get("SLOTKV_BIN", "build/release/bin")).resolve()
 BASE_PORT = int(os.environ.get("BASE_PORT", "7600"))
 START_TIME = time.monotonic()
-MIB = 1 << 20
-SLOT_COUNT = 16384
 
 
 class HarnessError(Exception):
@@ -36,12 +32,6 @@ def log_message(*values):
     print(f"[{time.monotonic() - START_TIME:6.1f}]", *values, flush=True)
 
 
-def compute_slot(key):
-    start = key.find(b"{")
-    end = key.find(b"}", start + 1) if start >= 0 else -1
-    return binascii.crc_hqx(key[start + 1:end] if end > start + 1 else key, 0) % SLOT_COUNT
-
-
 def encode_command(*arguments):
     parts = [item if isinstance(item, bytes) else str(item).encode() for item in arguments]
     return b"*%d\r\n" % len(parts) + b"".join(b"$%d\r\n%s\r\n" % (len(p), p) for p in parts)
@@ -54,36 +44,6 @@ def wait_until(predicate, timeout, interval=0.2):
             return False
         time.sleep(interval)
     return True
-
-
-def run_command(*arguments):
-    result = subprocess.run(list(map(str, arguments)), capture_output=True, text=True)
-    if result.returncode != 0:
-        raise HarnessError(f"{arguments} exited with {result.returncode}: {result.stderr}")
-    return result.stdout.strip()
-
-
-def fill_file_system(mount_point):
-    """Appends to the file `filler` in `mount_point` until no block is free."""
-    descriptor = os.open(mount_point / "filler", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
-    for size in (16 * MIB, MIB, 4096, 4096):
-        try:
-            while True:
-                os.posix_fallocate(descriptor, os.fstat(descriptor).st_size, size)
-        except OSError:
-            os.fsync(descriptor)
-    os.close(descriptor)
-
-
-def enter_mount_namespace():
-    """Re-executes the script in a private mount namespace. Requires root."""
-    if os.environ.get("SLOTKV_TEST_HAS_MOUNT_NAMESPACE"):
-        return
-    if os.geteuid() != 0:
-        print("HARNESS FAILURE: loop devices require root")
-        sys.exit(2)
-    os.environ["SLOTKV_TEST_HAS_MOUNT_NAMESPACE"] = "1"
-    os.execvp("unshare", ["unshare", "--mount", sys.executable, *sys.argv])
 
 
 class RespConnection:
@@ -132,8 +92,6 @@ class Cluster:
             **server_options,
         }
         self.node_options, self.nodes, self.other_processes = {}, {}, []
-        self.command_prefixes, self.environments = {}, {}  # By node.
-        self.mount_points, self.loop_devices = [], []
         self.bin_directory = BIN_DIRECTORY
         self.etcd_endpoint = f"127.0.0.1:{base_port + 20}"
 
@@ -185,40 +143,10 @@ class Cluster:
     def get_port(self, node):
         return self.base_port + node
 
-    def get_seeds(self):
-        return [f"127.0.0.1:{self.get_port(node)}" for node in range(self.node_count)]
-
     def get_node_directory(self, node):
         return Path(
             self.node_options.get(node, {}).get("data_directory", self.directory / f"node{node}")
         )
-
-    def mount_file_system(self, node, file_system, size_mib, image=None):
-        """Puts the data directory of `node` on a new loop-backed file system."""
-        mount_point = self.directory / f"mount{node}"
-        if image is None:
-            image = self.directory / f"image{node}"
-            with open(image, "wb") as file:
-                file.truncate(size_mib * MIB)
-        device = run_command("losetup", "--find", "--show", image)
-        self.loop_devices.append(device)
-        run_command(
-            f"mkfs.{file_system}", "-q", *(["-m0", "-b4096"] * (file_system == "ext4")), device
-        )
-        mount_point.mkdir()
-        run_command("mount", device, mount_point)
-        self.mount_points.append(mount_point)
-        self.node_options.setdefault(node, {})["data_directory"] = mount_point / "data"
-        return mount_point
-
-    def set_uptime_offset(self, node, offset_seconds):
-        """Starts `node` in a new time namespace from now on, which it takes for a reboot."""
-        self.command_prefixes[node] = [
-            "unshare",
-            "--time",
-            f"--boottime={offset_seconds}",
-            f"--monotonic={offset_seconds}",
-        ]
 
     def start_node(self, node, **options):
         self.node_options.setdefault(node, {}).update(options)
@@ -234,13 +162,11 @@ class Cluster:
         with open(self.directory / f"node{node}.log", "a") as log_file:
             self.nodes[node] = subprocess.Popen(
                 [
-                    *self.command_prefixes.get(node, []),
                     self.bin_directory / "slotkv-server",
                     *(f"--{name.replace('_', '-')}={value}" for name, value in flags.items()),
                 ],
                 stdout=subprocess.DEVNULL,
                 stderr=log_file,
-                env=self.environments.get(node),
             )
 
     def start_all_nodes(self):
@@ -252,12 +178,6 @@ class Cluster:
         process.send_signal(signal_number)
         return process.wait(60)
 
-    def stop_all_nodes(self, signal_number=signal.SIGKILL):
-        for process in self.nodes.values():
-            process.send_signal(signal_number)
-        for node in list(self.nodes):
-            self.nodes.pop(node).wait(60)
-
     def is_running(self, node):
         return node in self.nodes and self.nodes[node].poll() is None
 
@@ -266,19 +186,6 @@ class Cluster:
 
     def read_log(self, node, line_count=3):
         return (self.directory / f"node{node}.log").read_text().splitlines()[-line_count:]
-
-    def read_layout(self, node):
-        """Returns the fields of storage.layout (docs/formats/storage.md)."""
-        names = (
-            "manifest_region_bytes",
-            "partition_count",
-            "block_bytes",
-            "page_bytes",
-            "segment_bytes",
-            "segment_count",
-        )
-        contents = (self.get_node_directory(node) / "storage.layout").read_bytes()
-        return dict(zip(names, struct.unpack_from("<QQIIII", contents, 16)))
 
     def execute_command(self, node, *arguments, timeout=10):
         try:
@@ -289,14 +196,6 @@ class Cluster:
                 connection.close()
         except OSError as error:
             return RespError(f"CONNECTION node {node}: {error!r}")
-
-    def find_leader(self, key):
-        slot = compute_slot(key)
-        for first, last, leader, *_ in self.execute_command(
-            self.list_running_nodes()[0], "SLOTKV", "LEADERS"
-        ):
-            if first <= slot <= last:
-                return leader[1] - self.base_port
 
     def get_info(self, node):
         reply = self.execute_command(node, "INFO", timeout=5)
@@ -319,9 +218,6 @@ class Cluster:
             len(self.list_running_nodes()) == len(self.nodes)
             and self.run_admin_command("wait-healthy", "--timeout=1")[0] == 0
         )
-
-    def is_settled(self):
-        return all(self.get_status(node).get("settled") for node in self.nodes)
 
     def require_healthy(self, timeout=60):
         if not wait_until(self.is_healthy, timeout):
@@ -348,14 +244,6 @@ class Cluster:
             os.makedirs(log_directory, exist_ok=True)
             for path in self.directory.glob("*.log"):
                 shutil.copy(path, log_directory)
-        for mount_point in reversed(self.mount_points):
-            wait_until(
-                lambda: subprocess.run(["umount", mount_point], capture_output=True).returncode
-                == 0,
-                10,
-            )
-        for device in self.loop_devices:
-            subprocess.run(["losetup", "--detach", device])
         shutil.rmtree(self.directory, ignore_errors=True)
 
 
