@@ -5,6 +5,7 @@
 #include "base/instrumentation.h"
 #include "control/catalog/catalog_recovery.h"
 #include "control/catalog/catalog_requests.h"
+#include "protocol/catalog/name_index.h"
 
 namespace slotkv::control {
 namespace {
@@ -28,6 +29,13 @@ constexpr Duration kMaxFreezeDuration = 5s;
 // If an abort takes longer, the nodes end the freeze without it.
 constexpr Duration kMaxAbortDuration = 1s;
 constexpr size_t kMaxQueuedBytes = 512 * kKiB;
+constexpr uint64_t kMaxVersionGap = 1 << 24;
+
+bool MayAssignIds(const protocol::ClientCommand& command) {
+  return std::holds_alternative<protocol::CreateTable>(command) ||
+         std::holds_alternative<protocol::CreateVersion>(command) ||
+         std::holds_alternative<protocol::BeginJob>(command);
+}
 
 }  // namespace
 
@@ -74,7 +82,9 @@ void CatalogCoordinator::HandleRequest(const CommandRequest& request) {
     }
     queued_bytes += sizeof(command) + command.bytes.size();
   }
-  if (queued_bytes < kMaxQueuedBytes) commands_.push_back({std::move(bytes), expiry});
+  if (queued_bytes < kMaxQueuedBytes) {
+    commands_.push_back({std::move(bytes), expiry, MayAssignIds(request.attempt.command)});
+  }
   step_timer_->Start(0s);
 }
 
@@ -99,6 +109,7 @@ void CatalogCoordinator::TakeStep() {
   if (!IsController() || !HasWork()) return;
   step_timer_->Start(kPollInterval);
   if (now >= next_progress_request_time_) RequestProgress();
+  DrawGaps();
   std::optional<CatalogHead> head =
       !is_committing_ && now >= retry_time_ ? PlanHead() : std::nullopt;
   if (!head) return;
@@ -109,6 +120,22 @@ void CatalogCoordinator::TakeStep() {
     if (head_version_ == version) retry_time_ = context_.loop.GetTime() + kPollInterval;
     step_timer_->Start(0s);
   });
+}
+
+void CatalogCoordinator::DrawGaps() {
+  if (!context_.IsCatalogUsable() || std::ranges::none_of(commands_, &QueuedCommand::assigns_ids)) {
+    return;
+  }
+  const protocol::Catalog& catalog = context_.replica.GetCatalog();
+  if (min_version_ == 0) {
+    min_version_ = catalog.GetVersion() + 1 + context_.loop.GetRandom() % kMaxVersionGap;
+  }
+  // The first table has a random ID, or that of its dump. The last IDs are too scarce to skip.
+  const protocol::TableId last_table_id = catalog.GetLastTableId();
+  if (min_last_table_id_ == 0 && last_table_id != 0 &&
+      last_table_id < protocol::kMaxTableId / 8 * 7) {
+    min_last_table_id_ = last_table_id + 1 + context_.loop.GetRandom() % protocol::kMaxTableIdGap;
+  }
 }
 
 // Nodes report each change by themselves. This replaces lost reports, and informs a new controller.
@@ -159,7 +186,8 @@ std::optional<CatalogHead> CatalogCoordinator::PlanHead() const {
   const bool had_commands = !std::exchange(head.batch, {stamp, stamp}).commands.empty();
   head.base_last_table_id = context_.replica.GetCatalog().GetLastTableId();
   if (!commands.empty()) {
-    head.batch = protocol::MakeBatch(stamp, stamp.version, std::move(commands));
+    head.batch =
+        protocol::MakeBatch(stamp, std::max(stamp.version, min_version_), std::move(commands));
     head.is_confirmed = false;
     return head;
   }
@@ -207,6 +235,11 @@ std::vector<std::string> CatalogCoordinator::CollectCommands() const {
     }
   }
   if (const std::optional<std::string> abort = FindDueAbort()) add_command(*abort);
+  // MigrateTables without tables only raises the last table ID.
+  if (context_.replica.GetCatalog().GetLastTableId() < min_last_table_id_) {
+    add_command(EncodeRecord(protocol::LoggedCommand{
+        .command = protocol::MigrateTables{.last_table_id = min_last_table_id_}}));
+  }
   std::ranges::for_each(commands_, add_command, &QueuedCommand::bytes);
   return commands;
 }

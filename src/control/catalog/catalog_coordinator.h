@@ -26,11 +26,13 @@ class CatalogCoordinator {
  private:
   struct QueuedCommand {
     std::string bytes;
-    Instant expiry;  // Its node no longer waits for it then.
+    Instant expiry;            // Its node no longer waits for it then.
+    bool assigns_ids = false;  // It may create a table or a job.
   };
 
   bool IsController() const;
   void TakeStep();
+  void DrawGaps();
   bool HasWork() const;
   // Returns the head that should replace the current one now, if any.
   std::optional<protocol::CatalogHead> PlanHead() const;
@@ -51,6 +53,10 @@ class CatalogCoordinator {
   // If a publication up to this version is pending at `freeze_deadline_`, all are aborted.
   protocol::CatalogVersion timed_freeze_version_ = 0;
   Instant freeze_deadline_;
+  // The cluster may have started from a cold copy, whose discarded future has assigned the next
+  // table IDs and tokens. So the first ones that this process assigns exceed these random values.
+  protocol::TableId min_last_table_id_ = 0;
+  protocol::CatalogVersion min_version_ = 0;
   bool is_committing_ = false;
   Instant retry_time_ = Instant::min();  // Of another attempt to replace that head.
   std::unique_ptr<io::Timer> step_timer_;

@@ -10,6 +10,9 @@ namespace slotkv::protocol {
 
 class Catalog;
 
+// A controller skips up to this many table IDs, once per process.
+inline constexpr TableId kMaxTableIdGap = 1 << 20;
+
 // Maps the table IDs and the writer tokens of one catalog to table names. The name of an ID never
 // changes, so an outdated index lacks entries but has no wrong one. Immutable.
 class NameIndex {
@@ -45,8 +48,8 @@ class NameIndex {
   }
 
  private:
-  static constexpr TableId kForgottenIdCount = 1 << 16;
-  static constexpr TableId kFutureIdCount = 1 << 21;  // It covers the gap of a forced recovery.
+  static constexpr TableId kForgottenIdCount = 4 * kMaxTableIdGap;
+  static constexpr TableId kFutureIdCount = 2 * kMaxTableIdGap;
 
   absl::flat_hash_map<TableId, std::string> table_names_;
   absl::flat_hash_map<WriterToken, std::vector<std::string>> job_table_names_;

@@ -39,8 +39,8 @@ TEST(RawRowKeyTest, WriteObeysOnlyTablesThatTheCatalogHasHad) {
       {MakeRowKey(kReplacedId, 2), kTableReplaced, kTableReplaced},
       {MakeRowKey(kDroppingId), kTableDropped, kOk},
       {MakeRowKey(kForgottenId), kTableDropped, kOk},
-      {MakeRowKey(kForgottenId - 65'535), kTableDropped, kOk},
-      {MakeRowKey(kForgottenId - 65'536), kOk, kOk},
+      {MakeRowKey(kForgottenId - (1 << 22) + 1), kTableDropped, kOk},
+      {MakeRowKey(kForgottenId - (1 << 22)), kOk, kOk},
       {MakeRowKey(kLiveId + 1), kOk, kOk},
       {MakeRowKey(kReplacedId).replace(kRowKeyBytes - 1, 1, 1, 0), kOk, kOk},
   };

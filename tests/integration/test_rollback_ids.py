@@ -1,0 +1,36 @@
+"""A cluster that starts from a cold copy reuses no table ID and no writer token."""
+
+import shutil
+
+import numpy
+import pytest
+
+from harness.bulk import connect_native_client, import_client_package
+from harness.catalog import begin_job
+
+ETCD_INDEX = 3
+
+
+def test_handle_and_token_of_a_discarded_history_reach_nothing(cluster, tmp_path):
+    def restart_cluster():
+        cluster.run_local("start")
+        cluster.wait_until_settled()
+
+    cluster.create(cores=1)
+    with connect_native_client(cluster) as client:
+        client.create_table("first", "int8", 1)
+        cluster.kill_processes(0, 1, 2, ETCD_INDEX)
+        cluster.programs.run_command("cp", "-a", cluster.directory, tmp_path / "copy")
+        restart_cluster()
+        lost_table = client.create_table("lost", "int8", 1)
+        lost_token = begin_job(cluster, 1, "first")
+        cluster.kill_processes(0, 1, 2, ETCD_INDEX)
+        shutil.rmtree(cluster.directory)
+        cluster.programs.run_command("cp", "-a", tmp_path / "copy", cluster.directory)
+        restart_cluster()
+        table = client.create_table("other", "int8", 1)
+        assert table.version != lost_table.version
+        assert abs(begin_job(cluster, 2, "first") - lost_token) > 1
+        with pytest.raises(import_client_package().Error):
+            lost_table.put_rows([1], numpy.ones((1, 1), "int8"), timeout=1)
+        assert not table.get_rows([1])[1].any()
