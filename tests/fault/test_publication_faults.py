@@ -88,3 +88,37 @@ def test_live_version_accepts_writes_if_etcd_stops_during_a_publication(cluster)
         publication.result()
         put_rows(client.open_table("items"), range(100))
         assert table.get_rows(range(100))[1].all()
+
+
+def test_freeze_ends_while_etcd_and_one_node_are_down(cluster):
+    slotkv = import_client_package()
+    cluster.create(nodes=4, cores=1)
+    cluster.kill_processes(3)
+    wait_until(lambda: cluster.get_cluster_status()["nodes"][3]["replicas"] == 0)
+    [etcd] = cluster.get_processes(4)
+
+    def write_to_frozen_table():
+        """Pauses etcd during a publication. Returns False if that has outrun the pause."""
+        table = client.open_table("items")
+        keys = [encode_row_key(table.version, 0)]
+        wait_until(lambda: put_rows_once(cluster, keys) == {RowStatus.OK})
+        publication = executor.submit(client.publish, [client.create_version("items", "int8", 1)])
+        while not publication.done() and put_rows_once(cluster, keys) == {RowStatus.OK}:
+            pass
+        etcd.suspend()
+        with contextlib.suppress(slotkv.TableReplacedError):
+            put_rows(table, range(100), timeout=12)
+            if not publication.done():
+                return True
+        etcd.resume()
+        with contextlib.suppress(TimeoutError):  # It is aborted if its barrier was incomplete.
+            publication.result()
+        return False
+
+    with (connect_native_client(cluster) as client,
+          concurrent.futures.ThreadPoolExecutor() as executor):
+        client.create_table("items", "int8", 1)
+        try:
+            wait_until(write_to_frozen_table)
+        finally:
+            etcd.resume()

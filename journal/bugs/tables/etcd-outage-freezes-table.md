@@ -19,6 +19,10 @@ Promises are not stored. A new process assumes that it has promised for every pu
 | No freeze, and always delaying the opens | A slot that fails after the switch would then block every open of the table, and nothing could abort. |
 | Not waiting for nodes that are down | Such a node can rejoin in the same process, skip the map that marked it down, and show the switch. |
 
-**Cost.** Writes wait for about 6 s. The freeze still lasts for the outage if a registered node is down too. A node that starts between a switch and its barrier does not open the switched tables before that barrier completes.
+**Cost.** Writes wait for about 6 s. A node that starts between a switch and its barrier does not open the switched tables before that barrier completes.
 
 **Test.** `test_live_version_accepts_writes_if_etcd_stops_during_a_publication`, and `FreezeReleaseTest` for the promises.
+
+**A node that is down** made the freeze last for the whole outage. The objection in the table has an answer: on its way to the switch, such a node either gets a map in which it is down, or skips a map. In both cases it now assumes the promise, like a new process, so the controller need not ask it. A node that skips maps for another reason hides a new switch until its barrier too, for some tens of milliseconds. It never hides one that it has shown.
+
+A node that fails *after* etcd cannot be marked down, so the freeze still waits for it or for etcd. Its silence looks like that of a node which has the switch and shows it. The tests are `test_freeze_ends_while_etcd_and_one_node_are_down` and `FreezeReleaseTest.NodeThat*`.

@@ -50,7 +50,8 @@ bool ClusterProgress::IsInstalledOnLiveNodes(const SlotMap& map, CatalogVersion 
 
 bool ClusterProgress::HaveAllNodesPromised(const SlotMap& map, protocol::CatalogStamp stamp) const {
   return std::ranges::all_of(map.nodes, [&](const auto& entry) {
-    return GetProgress(map.GetCurrentMember(entry.first)).promised_stamp == stamp;
+    return entry.second.state == protocol::NodeState::kDown ||
+           GetProgress(map.GetCurrentMember(entry.first)).promised_stamp == stamp;
   });
 }
 

@@ -1,18 +1,22 @@
 #include "control/catalog/freeze_release.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/instrumentation.h"
 
 namespace slotkv::control {
 
 void FreezeRelease::Update(const protocol::Catalog& catalog) {
-  // An earlier process of this node may have promised.
-  if (!promised_version_) promised_version_ = catalog.GetVersion();
+  if (std::exchange(is_promise_assumed_, false)) {
+    promised_version_ = catalog.GetVersion();
+    has_promised_publication_ |= catalog.GetSwitchVersion() > catalog_version_;
+  }
+  catalog_version_ = catalog.GetVersion();
   if (has_promised_publication_) hidden_version_ = catalog.GetVersion();
   const auto& publications = catalog.GetPendingPublications();
   has_promised_publication_ =
-      !publications.empty() && publications.front().freeze_version <= *promised_version_;
+      !publications.empty() && publications.front().freeze_version <= promised_version_;
 }
 
 void FreezeRelease::HandleRequest(const ProgressRequest& request, const protocol::Catalog& catalog,

@@ -2,7 +2,7 @@
 //
 // The switch may be committed in etcd although no node has it, so the nodes cannot abort. Instead,
 // each promises that it will let no client open the switched tables before the barrier of that
-// switch. Once every node has promised, the outgoing versions accept writes again.
+// switch. Once every node that is not down has promised, the outgoing versions accept writes again.
 // Threads: the control loop.
 #pragma once
 
@@ -14,6 +14,9 @@ namespace slotkv::control {
 
 class FreezeRelease {
  public:
+  // Call it for each map in which this node is down, or before which it may have missed such a one.
+  // The controller has not awaited its promise then.
+  void AssumePromise() { is_promise_assumed_ = true; }
   // Call it after each change of a usable catalog, and before a client sees that.
   void Update(const protocol::Catalog& catalog);
   // `catalog` is usable and has `stamp`.
@@ -29,9 +32,11 @@ class FreezeRelease {
  private:
   protocol::CatalogStamp promised_stamp_;
   std::optional<protocol::CatalogStamp> released_stamp_;
-  // No freeze after this version can have been released. nullopt before the first catalog.
-  std::optional<protocol::CatalogVersion> promised_version_;
-  bool has_promised_publication_ = true;  // One of those freezes is pending.
+  bool is_promise_assumed_ = true;  // An earlier process of this node may have promised.
+  protocol::CatalogVersion catalog_version_ = 0;  // Of the last Update().
+  // No freeze after this version can have been released.
+  protocol::CatalogVersion promised_version_ = 0;
+  bool has_promised_publication_ = false;  // One of those freezes is pending.
   // No switch after this version follows such a freeze.
   protocol::CatalogVersion hidden_version_ = 0;
   protocol::CatalogVersion barrier_version_ = 0;  // Completed, but possibly not in the catalog.

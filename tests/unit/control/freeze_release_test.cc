@@ -76,5 +76,25 @@ TEST_F(FreezeReleaseTest, RestartKeepsAnyPromiseUntilTheControllerReportsTheBarr
   EXPECT_FALSE(IsHidden(kNewId));
 }
 
+TEST_F(FreezeReleaseTest, NodeThatWasDownHidesTheNextSwitch) {
+  release_.AssumePromise();
+  release_.Update(catalog_);
+  CompleteBarrier();
+  EXPECT_TRUE(IsHidden(kNewId));
+  CompleteBarrier();
+  EXPECT_FALSE(IsHidden(kNewId));
+}
+
+TEST_F(FreezeReleaseTest, NodeThatSkipsMapsHidesOnlyASwitchThatItHasNotShown) {
+  FreezeRelease informed_release = release_;
+  release_.AssumePromise();
+  CompleteBarrier();
+  EXPECT_TRUE(IsHidden(kNewId));
+  informed_release.Update(catalog_);
+  informed_release.AssumePromise();
+  informed_release.Update(catalog_);
+  EXPECT_FALSE(informed_release.MustHideTable(*catalog_.FindTable(kNewId), catalog_));
+}
+
 }  // namespace
 }  // namespace slotkv::control
