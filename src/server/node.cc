@@ -344,9 +344,25 @@ class WiredNode final : public Node,
     } else if (is_digest && map_ != nullptr) {
       digest_service_->Execute(document, *map_, map_->GetCurrentMember(options_.node),
                                std::move(on_done));
+    } else if (document.contains("command") && document.at("command") == "status") {
+      agent_->ExecuteAdminRequest(
+          request, [this, on_done = std::move(on_done)](absl::StatusOr<std::string> reply) mutable {
+            if (reply.ok()) AddCatalogProblem(*reply);
+            on_done(std::move(reply));
+          });
     } else {
       agent_->ExecuteAdminRequest(request, std::move(on_done));
     }
+  }
+
+  void AddCatalogProblem(std::string& encoded_status) {
+    const std::string problem = catalog_->GetService().DescribeStall();
+    if (problem.empty()) return;
+    nlohmann::json status = ParseJson(encoded_status);
+    status["healthy"] = false;
+    status["catalog_problem"] = problem;
+    status["problems"].push_back(problem);
+    encoded_status = status.dump();
   }
 
   void ExecuteCatalogRequest(protocol::CatalogRequest request,

@@ -144,7 +144,7 @@ std::string DescribeAvailabilityProblem(const nlohmann::json& status) {
     return fmt::format("the metadata in etcd is {}", status.at("metadata").get<std::string>());
   }
   const auto conflicts = status.value("address_conflicts", std::vector<std::string>());
-  return conflicts.empty() ? "" : conflicts.front();
+  return conflicts.empty() ? status.value("catalog_problem", "") : conflicts.front();
 }
 
 std::vector<std::string> ListHealthProblems(const nlohmann::json& status) {

@@ -125,7 +125,8 @@ std::set<int> LocalCluster::Start(Deadline deadline) {
         fmt::print(stderr, "skipping node {}, which the cluster has removed or replaced\n", node);
         return std::string();
       }
-      const nlohmann::json status = client.GetStatus();
+      nlohmann::json status = client.GetStatus();
+      status.erase("catalog_problem");  // Its remedy needs running nodes.
       members.clear();
       for (const nlohmann::json& member : status.at("nodes"))
         members.insert(member.at("id").get<int>());

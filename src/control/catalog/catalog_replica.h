@@ -37,6 +37,7 @@ class CatalogReplica {
   bool IsCurrent() const { return is_loaded_ && head_stamp_ == stamp_; }
   // Returns false for an outdated file of release 0.4.0, which names no cluster.
   bool IsOfKnownCluster() const { return IsCurrent() || !file_cluster_id_.empty(); }
+  bool HasSaveFailed() const { return has_save_failed_; }  // The last one.
   const protocol::Catalog& GetCatalog() const { return catalog_; }
   protocol::CatalogStamp GetStamp() const { return stamp_; }
   // Returns the latest version that was current and is durable.

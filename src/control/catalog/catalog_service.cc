@@ -1,15 +1,53 @@
 #include "control/catalog/catalog_service.h"
 
+#include <fmt/core.h>
+
 #include "base/instrumentation.h"
 #include "protocol/catalog/legacy_catalog.h"
 
 namespace slotkv::control {
 
 void CatalogService::SetMap(std::shared_ptr<const protocol::SlotMap> map) {
+  if (context_.map == nullptr || map->version > context_.map->version + 1 ||
+      map->HasState(context_.node, protocol::NodeState::kDown)) {
+    context_.freeze_release.AssumePromise();
+  }
+  if (context_.map == nullptr || map->catalog.map_version != context_.GetHead().map_version) {
+    head_time_ = context_.loop.GetTime();
+  }
   context_.map = std::move(map);
   replica_.SetClusterId(context_.map->cluster_id);
   replica_.SetHead(context_.GetHead());
   Update();
+}
+
+std::string CatalogService::DescribeStall() const {
+  // Longer than a failover, which a barrier may await.
+  constexpr Duration kMaxStepDuration = std::chrono::seconds(5);
+  if (context_.map == nullptr || !replica_.IsLoaded()) return "";
+  if (snapshot_fetcher_.IsCatalogLost()) {
+    return "no node has the current table catalog; restore a `table_catalog` file, or run `slotkv "
+           "cluster force-recover`";
+  }
+  const Instant now = context_.loop.GetTime();
+  const bool is_head_old = now >= head_time_ + kMaxStepDuration;
+  if (!context_.IsCatalogUsable()) {
+    return is_head_old
+               ? fmt::format("node {} serves no table: {}", context_.node, DescribeProblem())
+               : "";
+  }
+  if (replica_.HasSaveFailed()) {
+    return fmt::format("node {} cannot write its file `table_catalog`", context_.node);
+  }
+  if (barrier_target_ != 0 && now >= barrier_time_ + kMaxStepDuration) {
+    return "drops, publications and takeovers of imports cannot finish, because they await every "
+           "slot, its voters and etcd";
+  }
+  if (is_head_old && !context_.GetHead().batch.commands.empty()) {
+    return "the table catalog cannot change until etcd runs and most nodes have stored its last "
+           "change";
+  }
+  return "";
 }
 
 void CatalogService::OnFileChanged() {
@@ -20,6 +58,10 @@ void CatalogService::OnFileChanged() {
 
 void CatalogService::Update() {
   if (context_.IsCatalogUsable()) context_.freeze_release.Update(replica_.GetCatalog());
+  const protocol::Catalog& catalog = replica_.GetCatalog();
+  const protocol::CatalogVersion target =
+      catalog.GetBarrierTarget() > catalog.GetBarrierVersion() ? catalog.GetBarrierTarget() : 0;
+  if (std::exchange(barrier_target_, target) != target) barrier_time_ = context_.loop.GetTime();
   InstallTables();
   snapshot_fetcher_.Update();
   requests_.Update();

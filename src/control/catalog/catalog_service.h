@@ -21,6 +21,8 @@ class CatalogService final : private CatalogReplica::Listener {
   void SetMap(std::shared_ptr<const protocol::SlotMap> map);
   // Returns why the node serves no table, or "" if it does. Requires: a map.
   std::string_view DescribeProblem() const { return context_.DescribeProblem(); }
+  // Returns why the catalog is missing, unwritable or stuck, or "". Ordinary delays do not count.
+  std::string DescribeStall() const;
 
   // Calls `on_done` within about CatalogRequests::kTimeout, possibly before it returns.
   void ExecuteRequest(protocol::CatalogRequest request, CatalogRequests::ReplyCallback on_done) {
@@ -59,6 +61,9 @@ class CatalogService final : private CatalogReplica::Listener {
   std::optional<protocol::CatalogStamp> view_stamp_;  // Of the latest TableView's catalog, if any.
   bool is_view_released_ = false;                     // See FreezeRelease.
   protocol::CatalogVersion installed_version_ = 0;
+  Instant head_time_;                            // At which this node got the current head.
+  protocol::CatalogVersion barrier_target_ = 0;  // Of the barrier in progress, or zero.
+  Instant barrier_time_;                         // At which this node saw it begin.
   // For the tasks of the latest TableView.
   std::map<protocol::SlotTaskId, std::map<LoopIndex, protocol::TaskProgress>> core_progress_;
 };

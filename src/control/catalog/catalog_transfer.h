@@ -33,6 +33,8 @@ class SnapshotFetcher {
   // Call it after each change of the map or the replica.
   void Update();
   void HandlePage(Member sender, const SnapshotPage& page);
+  // Returns whether every node has reported that it lacks the current catalog.
+  bool IsCatalogLost() const { return has_reported_loss_ && !context_.replica.IsCurrent(); }
 
  private:
   void AskNextNode();
