@@ -8,6 +8,14 @@
 #include "protocol/catalog/job_names.h"
 
 namespace slotkv::protocol {
+namespace {
+
+void EndRestoreOf(TableRecord& table) {
+  table.restore_id = 0;
+  if (table.attributes == kListedAttribute) table.attributes.clear();
+}
+
+}  // namespace
 
 std::optional<Catalog> Catalog::Decode(std::string_view snapshot) {
   ByteReader reader(snapshot);
@@ -48,7 +56,7 @@ std::string Catalog::Encode() const {
   for (const auto& [table_id, table] : tables_) AppendField(snapshot, table);
   snapshot += '\0';  // No table has the ID zero.
   AppendField(snapshot, extension_);
-  AppendField(snapshot, inputs_);
+  if (inputs_ != InputLog()) AppendField(snapshot, inputs_);
   return snapshot;
 }
 
@@ -129,7 +137,7 @@ TableRecord& Catalog::EditTable(TableId table_id) {
 void Catalog::MarkTableLive(TableId table_id) {
   TableRecord& table = EditTable(table_id);
   table.state = TableState::kLive;
-  table.restore_id = 0;
+  EndRestoreOf(table);
 }
 
 void Catalog::MarkTableDropping(TableId table_id) {
@@ -146,7 +154,7 @@ void Catalog::MarkTableDropping(TableId table_id) {
     if (job == state_.jobs.end()) break;
     EndJob(job->token, /*is_finished=*/false);
   }
-  table.restore_id = 0;
+  EndRestoreOf(table);
 }
 
 void Catalog::MarkTableDropped(TableId table_id, uint64_t deleted_row_count) {
@@ -246,7 +254,8 @@ bool Catalog::IsRestoreOf(const JobRecord& job, const TableRecord& table) const 
   if (GetRequests().IsEmpty()) return true;
   // A client chooses `input_id`, but needs a permission for each name.
   const std::vector<std::string> names = ParseRestoreName(job.name);
-  return names.empty() || std::ranges::count(names, table.definition.name) > 0;
+  return names.empty() ? table.attributes != kListedAttribute
+                       : std::ranges::count(names, table.definition.name) > 0;
 }
 
 void Catalog::RecordLostCommands(TableId last_table_id) {

@@ -88,7 +88,8 @@ struct TableRecord {
   VersionRole role = VersionRole::kPublished;  // A drop leaves it unchanged.
   CatalogVersion switch_version = 0;           // Of the last publication that included it, or zero.
   uint64_t creation_id = 0;  // Of its CreateVersion, or the `dumped_id` of AddTables, or zero.
-  // After a DropVersion: the last table ID at `drop_version`, in decimal. Otherwise empty.
+  // After a DropVersion: the last table ID at `drop_version`, in decimal. Otherwise empty, or
+  // the kListedAttribute of job_names.h.
   std::string attributes;
 };
 

@@ -11,6 +11,11 @@ namespace slotkv::protocol {
 // The keys of all checkpoints begin with it.
 inline constexpr std::string_view kCheckpointKeyPrefix = "slotkv:checkpoint:";
 
+// TableRecord::attributes of an importing table that the job name of its restore lists. A
+// credential for that table alone may have created it, so it belongs to no restore without such a
+// list.
+inline constexpr std::string_view kListedAttribute = "listed";
+
 // Returns the job name of a restore of selected tables. Requires: `table_names` is sorted.
 std::string FormatRestoreName(std::span<const std::string_view> table_names);
 // Returns the table names in a result of FormatRestoreName(). There are none if they did not fit,

@@ -8,6 +8,7 @@
 #include "base/checksum.h"
 #include "base/instrumentation.h"
 #include "protocol/catalog/catalog_commands.h"
+#include "protocol/catalog/job_names.h"
 #include "protocol/catalog/table_definition.h"
 
 namespace slotkv::protocol {
@@ -271,6 +272,9 @@ CommandResult ExecuteCommand(const AddTables& command, Catalog& catalog) {
   constexpr TableId kMaxRequestedId = kMaxTableId / 4 * 3;
   if (command.tables.empty())
     catalog.RaiseLastTableId(std::min(command.min_last_table_id, kMaxRequestedId));
+  // Without a request, the batch may be one of 0.4.0.
+  const bool is_listed = !ParseRestoreName(job->name).empty() && !catalog.GetRequests().IsEmpty();
+  const std::string attributes(is_listed ? kListedAttribute : "");
   CommandResult result;
   for (const auto& [definition, preferred_id, role, dumped_id] : command.tables) {
     if (const auto error = CheckTableDefinition(definition)) {
@@ -303,6 +307,7 @@ CommandResult ExecuteCommand(const AddTables& command, Catalog& catalog) {
               "the cluster has the table {}, and this restore cannot continue it; drop it first",
               definition.name));
     }
+    if (table->attributes != attributes) catalog.SetAttributes(table->id, attributes);
     result.reply.tables.push_back(*table);
   }
   return result;

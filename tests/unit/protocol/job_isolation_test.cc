@@ -52,6 +52,20 @@ TEST_F(JobIsolationTest, RestoresWithEqualInputIdsAreIndependent) {
   EXPECT_EQ(catalog_.FindTable(table_id)->state, TableState::kImporting);
 }
 
+TEST_F(JobIsolationTest, RestoreOfUnlistedTablesOwnsNoTableOfATeam) {
+  const TableId dropped_id = BeginRestore("ads/dropped").second;
+  const TableId hidden_id = BeginRestore("ads/hidden").second;
+  const WriterToken token = BeginRun("tables #0123456789abcdef");
+  const AddTables::Table table{
+      {"search/items", ElementType::kFloat32, 4}, 0, VersionRole::kStaged, 7};
+  const TableId table_id = ExecuteRequest(AddTables{token, {table}}).tables.at(0).id;
+  ExecuteRequest(DropVersion{{dropped_id}});
+  ASSERT_NE(catalog_.FindJob(token), nullptr);
+  ExecuteRequest(FinishJob{token});
+  EXPECT_EQ(catalog_.FindTable(table_id)->state, TableState::kLive);
+  EXPECT_EQ(catalog_.FindTable(hidden_id)->state, TableState::kImporting);
+}
+
 TEST_F(JobIsolationTest, RestoresWithoutTablesAreEvictedFirst) {
   const TableDefinition definition{"search/live", ElementType::kFloat32, 4};
   ExecuteRequest(CreateTable{definition});
