@@ -52,7 +52,7 @@ class BatchSource final : public RowSource {
   }
 
   bool IsInputAbsent(const Table& table) override {
-    BufferRows(identifying_row_count_);
+    if (!CountRows()) return IsTableEmpty(table);
     return AreRowsAbsent(table, std::bind_front(&BatchSource::CopyChunk, this), buffered_count_);
   }
 

@@ -49,8 +49,15 @@ WriteCheckpoint TakeOverCheckpoint(Client& client, RowSource& source, const Impo
   // An earlier run may have advanced since the plan was made.
   WriteCheckpoint earlier(client, job.GetTable().id, plan.earlier_input_id);
   WriteCheckpoint::State state = earlier.GetState().value_or(WriteCheckpoint::State{});
-  const bool is_resumed =
-      plan.should_resume && state.GetReservedPosition() > 0 && source.PrepareResumption(state);
+  const bool may_resume = plan.should_resume && state.GetReservedPosition() > 0;
+  if (may_resume && plan.continues_record) {
+    // Skipping the written rows can take long, and a job without a record counts as killed.
+    state.token = job.GetToken();
+    state.needs_comparison = plan.needs_comparison;
+    earlier.Save(state);
+    job.RecordInput({.identity = source.GetIdentity()}, plan.replaced_record_tokens);
+  }
+  const bool is_resumed = may_resume && source.PrepareResumption(state);
   if (is_resumed) {
     options.on_notice(fmt::format("Resuming after {} rows.", state.written_position));
     state.needs_comparison = plan.needs_comparison && !state.ranges.empty();
@@ -59,7 +66,7 @@ WriteCheckpoint TakeOverCheckpoint(Client& client, RowSource& source, const Impo
   }
   state.token = job.GetToken();
   state.contents_id = source.GetIdentity().contents_id;
-  if (plan.extended_record) job.RecordInput(*plan.extended_record);
+  for (const protocol::InputRecord& record : plan.added_records) job.RecordInput(record);
   WriteCheckpoint checkpoint(client, job.GetTable().id, plan.command.input_id);
   checkpoint.Save(std::move(state));
   job.RecordInput({.identity = source.GetIdentity()}, plan.replaced_record_tokens);
@@ -98,11 +105,12 @@ uint64_t WriteRows(RowSource& source, const Job& job, const Table& table, Resuma
     const auto storage = std::make_shared<Storage>(Storage{source.ReadRows(row, max_count)});
     const Rows& rows = storage->rows;
     if (rows.ids.empty()) return row;
-    // Until the identity is complete, the checkpoint has the checksum of the sent rows.
+    // Only the checkpoint has the checksum of the sent rows, and it may not outlive the table.
+    const protocol::InputIdentity identity = source.GetIdentity();
     if (recorded_row_count != 0 && row + rows.GetRowCount() > recorded_row_count &&
-        source.GetIdentity().prefix_row_count == 0) {
-      job.RecordInput({.identity = source.GetIdentity()});
-      recorded_row_count = 0;
+        (identity.prefix_row_count == 0 || identity.prefix_row_count >= 2 * recorded_row_count)) {
+      job.RecordInput({.identity = identity});
+      recorded_row_count = identity.prefix_row_count;
     }
     if (!is_repeated) checksum = ExtendChecksum(checksum, rows);
     ResumableWriter::Batch batch{.input_checksum = checksum};
@@ -209,9 +217,13 @@ ImportResult ExecuteImport(Client& client, Client& row_client, RowSource& source
   if (plan.should_rewrite) {
     std::optional<uint64_t> row_count;
     job.RunWrites([&] {
+      WriteCheckpoint replaced_checkpoint(client, result.table.table_id, plan.command.input_id);
+      for (const protocol::InputRecord& record : plan.added_records) job.RecordInput(record);
       job.RecordInput({.identity = source.GetIdentity(), .is_finished = true},
                       plan.replaced_record_tokens);
       row_count = RewriteStoredRows(row_client, source, job, table, options);
+      // The run that this one has replaced must not write the rest of its input.
+      if (row_count && replaced_checkpoint.GetState()) replaced_checkpoint.Remove();
     });
     std::vector<protocol::JobRecord> unfinished_jobs = job.Finish();
     if (!row_count) ThrowFinishedRepetition("rows have changed since");

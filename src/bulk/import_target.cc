@@ -98,11 +98,21 @@ bool ImportTarget::MayFollowOtherImport(const WriteCheckpoint::State& state,
           ended_jobs.front().end_version > state.token);
 }
 
-bool ImportTarget::HasOnlyUnfinishedRows(protocol::WriterToken token) const {
+bool ImportTarget::MayRestartSilently(protocol::WriterToken token, uint64_t input_id) const {
   return table_->state == protocol::TableState::kImporting &&
          std::ranges::none_of(catalog_.inputs.trailer.value(), [&](const InputRecord& record) {
-           return record.table_id == table_->id && record.is_finished && record.token > token;
+           return record.table_id == table_->id && record.token > token &&
+                  (record.is_finished || record.input_id == input_id);
          });
+}
+
+std::optional<WriteCheckpoint::State> ImportTarget::LoadState(protocol::TableId table_id,
+                                                              uint64_t input_id) const {
+  // A named credential cannot read it then.
+  if (std::ranges::count(catalog_.tables, table_id, &protocol::TableRecord::id) == 0) {
+    return std::nullopt;
+  }
+  return WriteCheckpoint(client_, table_id, input_id).GetState();
 }
 
 bool ImportTarget::IsRunning(const InputRecord& run) const {
@@ -120,34 +130,54 @@ std::vector<InputRecord> ImportTarget::ListRecords(uint64_t input_id) const {
   }
   std::ranges::sort(records, {}, &InputRecord::token);
   if (!records.empty()) return records;
-  // Earlier releases have left only ended jobs.
+  // Earlier releases have left only ended jobs and checkpoints. These records have no `name_hash`.
+  const auto add_unfinished_run = [&](protocol::WriterToken token, protocol::TableId table_id) {
+    const std::optional<WriteCheckpoint::State> state = LoadState(table_id, input_id);
+    if (state && state->GetReservedPosition() > 0 && (token == 0 || token == state->token)) {
+      const protocol::InputIdentity prefix{state->input_checksum, state->GetReservedPosition()};
+      const protocol::InputIdentity contents{state->contents_id};
+      records.push_back(
+          {state->token, state->contents_id == 0 ? prefix : contents, false, 0, table_id});
+    } else if (token != 0) {
+      records.push_back({token, kUnknownIdentity, false, 0, table_id});
+    }
+  };
   const std::vector<protocol::ImportReceipt>& receipts = catalog_.receipts.trailer.value();
   for (const protocol::EndedJob& job : catalog_.ended_jobs) {
-    if (job.input_id != input_id || job.table_name_hash != ComputeChecksum(definition_.name))
+    if (job.input_id != input_id || job.table_name_hash != ComputeChecksum(definition_.name)) {
       continue;
+    }
     const auto receipt = std::ranges::find(receipts, job.token, &protocol::ImportReceipt::token);
     if (job.table_id == table_->id && receipt != receipts.end()) {
       records.push_back({job.token, {receipt->contents_id}, true, 0, job.table_id});
     } else if (job.table_id != table_->id && !job.is_finished && follows_publications &&
                job.token < table_->switch_version) {
-      records.push_back({job.token, kUnknownIdentity, false, 0, job.table_id});
+      add_unfinished_run(job.token, job.table_id);
     }
+  }
+  if (records.empty() || !records.back().is_finished ||
+      LoadState(table_->id, input_id).value_or(WriteCheckpoint::State{}).token !=
+          records.back().token) {
+    add_unfinished_run(0, table_->id);
   }
   return records;
 }
 
-std::optional<InputRecord> ImportTarget::FindLastRun(RowSource& source,
-                                                     const WriteCheckpoint& checkpoint,
-                                                     ImportPlan& plan) const {
-  const std::optional<WriteCheckpoint::State>& state = checkpoint.GetState();
+std::optional<InputRecord> ImportTarget::FindLastRun(RowSource& source, ImportPlan& plan) const {
+  const uint64_t input_id = plan.command.input_id;
   std::optional<InputRecord> last_run;
-  for (InputRecord record : ListRecords(plan.command.input_id)) {
-    const uint64_t prefix_row_count = record.identity.prefix_row_count;
-    const bool is_extended = prefix_row_count != 0 && state && state->token == record.token &&
-                             state->GetReservedPosition() > prefix_row_count;
+  for (InputRecord record : ListRecords(input_id)) {
+    const bool is_known = record.identity != kUnknownIdentity;
+    const uint64_t prefix_row_count = is_known ? record.identity.prefix_row_count : 0;
+    const auto state = prefix_row_count != 0 ? LoadState(record.table_id, input_id) : std::nullopt;
+    const bool is_extended =
+        state && state->token == record.token && state->GetReservedPosition() > prefix_row_count;
     if (is_extended) record.identity = {state->input_checksum, state->GetReservedPosition()};
-    if (record.identity != kUnknownIdentity && !source.HasIdentity(record.identity)) {
-      if (is_extended) plan.extended_record = record;
+    if (is_known && !source.HasIdentity(record.identity)) {
+      const bool is_stored = record.name_hash != 0;
+      if (!record.is_finished && (!is_stored || (is_extended && record.table_id == table_->id))) {
+        plan.added_records.push_back(record);
+      }
       continue;
     }
     last_run = record;
@@ -161,15 +191,19 @@ std::optional<InputRecord> ImportTarget::FindLastRun(RowSource& source,
 bool ImportTarget::PlanRepetition(RowSource& source, const WriteCheckpoint& checkpoint,
                                   absl::FunctionRef<bool(const InputRecord&)> is_own_checkpoint,
                                   ImportPlan& plan) const {
-  const std::optional<InputRecord> run = FindLastRun(source, checkpoint, plan);
+  const std::optional<InputRecord> run = FindLastRun(source, plan);
   if (!run || options_.should_restart) return false;
   const bool is_same_table = run->table_id == table_->id;
   if (checkpoint.GetState() && checkpoint.GetState()->token >= run->token &&
       is_own_checkpoint(*run)) {
+    plan.continues_record = true;
     return false;
   }
   const bool is_finished = is_same_table && run->is_finished;
-  if (HasOnlyUnfinishedRows(run->token) && !(is_finished && options_.should_resume)) return false;
+  if (MayRestartSilently(run->token, plan.command.input_id) &&
+      !(is_finished && options_.should_resume)) {
+    return false;
+  }
   if (is_finished) {
     PlanFinishedInput(*run, source, plan);
     return true;
@@ -183,7 +217,14 @@ bool ImportTarget::PlanRepetition(RowSource& source, const WriteCheckpoint& chec
   }
   // A version that was published lacks its absent rows on purpose, unlike a table that was created.
   const bool was_created = table_->switch_version == 0;
-  if (was_created && source.IsInputAbsent({client_, client::MakeTableInfo(*table_)})) return false;
+  const bool has_other_run =
+      std::ranges::any_of(catalog_.inputs.trailer.value(), [&](const InputRecord& record) {
+        return record.table_id == table_->id && record.input_id == plan.command.input_id &&
+               IsRunning(record);
+      });
+  if (was_created && !has_other_run &&
+      source.IsInputAbsent({client_, client::MakeTableInfo(*table_)}))
+    return false;
   ThrowError(
       "an {} run has written this input to version {}, and {} was {} since. Pass --restart to "
       "write "

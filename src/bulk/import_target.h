@@ -25,8 +25,9 @@ class ImportTarget {
   // Returns whether an import of another input may have written since the run of `state` began.
   bool MayFollowOtherImport(const WriteCheckpoint::State& state, uint64_t input_id) const;
   // Returns whether the table is hidden, and no import into it that began after `token` has
-  // finished. A run that writes its input again then reverts nothing. Requires: GetTable().
-  bool HasOnlyUnfinishedRows(protocol::WriterToken token) const;
+  // finished or has `input_id`. A run that writes its input again then reverts and replaces
+  // nothing. Requires: GetTable().
+  bool MayRestartSilently(protocol::WriterToken token, uint64_t input_id) const;
 
   // Decides on a command whose input an earlier run has begun to write. It resumes that run if
   // `checkpoint`, that of the command's input ID, proves how far the run has come. Otherwise it may
@@ -45,10 +46,12 @@ class ImportTarget {
   // Returns the records of `input_id` whose commands may have been equal to this one, in order of
   // token.
   std::vector<protocol::InputRecord> ListRecords(uint64_t input_id) const;
-  // Returns the last of those that has the input of `source`, and sets the records of `plan`.
-  std::optional<protocol::InputRecord> FindLastRun(RowSource& source,
-                                                   const WriteCheckpoint& checkpoint,
-                                                   ImportPlan& plan) const;
+  // Returns the checkpoint of `input_id` in a table, unless the catalog has forgotten that table.
+  std::optional<WriteCheckpoint::State> LoadState(protocol::TableId table_id,
+                                                  uint64_t input_id) const;
+  // Returns the last of ListRecords() that has the input of `source`, and sets the records of
+  // `plan`.
+  std::optional<protocol::InputRecord> FindLastRun(RowSource& source, ImportPlan& plan) const;
   void PlanFinishedInput(const protocol::InputRecord& run, RowSource& source,
                          ImportPlan& plan) const;
 

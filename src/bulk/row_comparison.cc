@@ -5,6 +5,7 @@
 
 #include "base/throw_error.h"
 #include "bulk/write_interrupt.h"
+#include "slotkv/scan.h"
 
 namespace slotkv::bulk {
 namespace {
@@ -113,6 +114,23 @@ bool AreRowsAbsent(const Table& table, RowReader read_rows, uint64_t row_count) 
     const std::vector<RowState> states = ReadRowStates(table, read_rows(row, row_count));
     if (std::ranges::count(states, RowState::kAbsent) < std::ssize(states)) return false;
     row += states.size();
+  }
+  return true;
+}
+
+bool IsTableEmpty(const Table& table) {
+  InterruptPoller interrupt_poller(table.GetClient());
+  const ScanOptions options{.key_prefix = table.GetInfo().GetKeyPrefix(),
+                            .max_key_size = protocol::kMaxRowKeyBytes,
+                            .includes_values = false,
+                            .is_table_scan = true};
+  for (Scanner scanner(table.GetClient(), options); !scanner.IsDone();) {
+    interrupt_poller.PollInterrupt();
+    if (const Status status = scanner.ReadPages(); status != Status::kOk) {
+      ThrowError("a scan failed: {} Repeat the command to resume.", DescribeStatus(status));
+    }
+    const auto has_row = [](const ScanItem& page) { return !page.entries.empty(); };
+    if (std::ranges::any_of(scanner.GetPages(), has_row)) return false;
   }
   return true;
 }

@@ -44,5 +44,6 @@ bool AreRowsStored(const Table& table, RowReader read_rows, uint64_t row_count,
                    uint64_t sent_count);
 // Returns whether `table` has no ID of the first `row_count` rows.
 bool AreRowsAbsent(const Table& table, RowReader read_rows, uint64_t row_count);
+bool IsTableEmpty(const Table& table);
 
 }  // namespace slotkv::bulk

@@ -4,7 +4,8 @@ import numpy
 import pytest
 
 from harness.bulk import (
-    ArrayFiles, connect_native_client, export_table, import_client_package, list_tables, start_cli
+    ArrayFiles, connect_native_client, export_table, get_error, import_arrays,
+    import_client_package, list_tables, start_cli
 )
 from harness.programs import finish_process, wait_until
 from released_rows import extract_cluster
@@ -95,3 +96,10 @@ def test_unfinished_imports_restore_and_drop_are_completed(cluster, tmp_path, ar
         numpy.testing.assert_array_equal(client.open_table("restored").get_rows(IDS)[0], ROWS)
     cluster.run_cli("table", "drop", "half_dropped")
     wait_until(lambda: "half_dropped" not in list_tables(cluster))
+
+
+def test_unfinished_import_reverts_no_successor(cluster, tmp_path, archive):
+    start_archived_cluster(cluster, archive)
+    import_arrays(cluster, tmp_path, "imported", IDS, ROWS + 1)
+    assert "--restart" in get_error(cluster, *get_import_command(tmp_path, "imported"))
+    export_table(cluster, tmp_path, "imported").assert_contents(IDS, ROWS + 1)

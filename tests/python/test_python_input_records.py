@@ -248,6 +248,113 @@ def test_table_restore_is_recognized_after_the_drop_of_its_version(shared_cluste
     assert read_values(client, table.name) == {2}
 
 
+@pytest.mark.parametrize("should_drop", [False, True])
+def test_batches_that_share_only_their_first_one_are_distinct_after_a_publication(client, table,
+                                                                                  should_drop):
+    def make_batches(value):
+        return [make_rows(0, 1), make_rows(value, 2999)]
+
+    interrupt_batches(client, table.name, make_batches(1))
+    publish_version(client, table.name, 3)
+    if should_drop:
+        client.drop_version(table)
+    client.import_batches(table.name, make_batches(2))
+    with pytest.raises(slotkv.ImportFailedError, match="was published since"):
+        client.import_batches(table.name, make_batches(1))
+    assert read_values(client, table.name) == {0, 2}
+
+
+def test_long_batches_of_a_dropped_table_need_an_empty_one(client, table_name):
+    batches = [np.ones((20, 2**17), np.float64)]
+    client.drop_table(client.import_batches(table_name, batches))
+    table = client.create_table(table_name, "float64", 2**17)
+    table.put_rows([19], batches[0][:1] + 1)
+    with pytest.raises(slotkv.ImportFailedError, match="was created and written since"):
+        client.import_batches(table_name, batches)
+    table.delete_rows([19])
+    assert (client.import_batches(table_name, batches).get_rows(IDS[:20])[0] == 1).all()
+
+
+def test_second_import_keeps_the_run_that_it_replaces_from_resuming(shared_cluster, client, table,
+                                                                    tmp_path):
+    rows = make_rows(1)
+    command = make_command(tmp_path, table.name, rows)
+    shared_cluster.run_cli(*command)
+    rows[-1] = 2
+    replaced_command, cursor = make_command(tmp_path, table.name, rows), client.take_cut()
+    kill_process_when(start_cli(shared_cluster, *replaced_command, "--max-rate=20"),
+                      lambda: any(len(changes.ids) for changes in table.read_changes(cursor)))
+    shared_cluster.run_cli(*command)
+    assert "another import has replaced" in get_error(shared_cluster, *replaced_command)
+    assert read_values(client, table.name) == {1}
+
+
+def test_repetition_does_not_replace_the_import_of_a_new_table(shared_cluster, client, table,
+                                                               tmp_path):
+    old_command = make_command(tmp_path, table.name, make_rows(1))
+    command = make_command(tmp_path, table.name, make_rows(2))
+    shared_cluster.run_cli(*old_command)
+    client.drop_table(table)
+    kill_import(shared_cluster, client, command)
+    assert "--restart" in get_error(shared_cluster, *old_command)
+    shared_cluster.run_cli(*command)
+    assert read_values(client, table.name) == {2}
+
+
+def test_paused_batches_do_not_replace_a_successor_that_skips_rows(client, table_name):
+    batches = [np.ones((1, 2**17), np.float64)] * 40
+    is_skipping, is_refused, futures = threading.Event(), threading.Event(), []
+
+    def generate_resumed_batches():
+        yield from batches[:18]  # The plan reads 16 MiB.
+        is_skipping.set()
+        wait_until(is_refused.is_set)
+        yield from batches[18:]
+
+    def generate_paused_batches():
+        futures.append(pool.submit(client.import_batches, table_name, generate_resumed_batches()))
+        wait_until(is_skipping.is_set)
+        yield batches[0] + 1
+
+    interrupt_batches(client, table_name, batches[:36])
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        try:
+            with pytest.raises(slotkv.ConflictError, match="another run has taken over"):
+                client.import_batches(table_name, generate_paused_batches(), restart=True)
+        finally:
+            is_refused.set()
+    assert (futures[0].result().get_rows(IDS[:40])[0] == 1).all()
+
+
+@pytest.mark.parametrize("should_drop", [False, True])
+def test_interrupted_table_restore_replaces_no_table_that_was_created(shared_cluster, client, table,
+                                                                      tmp_path, should_drop):
+    command = ["restore", tmp_path / "table.dump"]
+    table.put_rows(IDS, make_rows(1))
+    slotkv.dump(client, command[1], tables=[table.name])
+    client.drop_table(table)
+    kill_process_when(start_cli(shared_cluster, *command, "--max-rate=100"), lambda: any(
+        version.get_rows(IDS)[1].any() for version, _ in client.list_versions(table.name)))
+    if should_drop:
+        shared_cluster.run_cli("table", "drop", table.name, "--all-versions")
+    client.create_table(table.name, "float32", 4).put_rows(IDS, make_rows(2))
+    assert "published since" in get_error(shared_cluster, *command)
+    assert read_values(client, table.name) == {2}
+
+
+def test_late_part_of_a_table_restore_needs_a_choice_after_a_publication(shared_cluster, client,
+                                                                         table, tmp_path):
+    command = ["restore", tmp_path / "table.dump"]
+    table.put_rows(IDS, make_rows(1))
+    slotkv.dump(client, command[1], tables=[table.name])
+    shared_cluster.run_cli(*command, "--part=0/2")
+    publish_version(client, table.name, 2)
+    assert "published since" in get_error(shared_cluster, *command, "--part=1/2")
+    assert read_values(client, table.name) == {2}
+    shared_cluster.run_cli(*command, "--part=1/2", "--resume")
+    assert read_values(client, table.name) == {1}
+
+
 @pytest.mark.parametrize("name, command_type", [
     ("import", BEGIN_JOB), ("import", FINISH_IMPORT),
     ("restore", BEGIN_JOB), ("restore", FINISH_JOB)

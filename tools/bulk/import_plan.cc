@@ -121,7 +121,7 @@ class ImportPlanner {
   // Returns whether to resume the run of `state`.
   bool ResolveAmbiguity(std::string_view cause, const State& state) const {
     if (!options_.should_resume && !options_.should_restart &&
-        !target_.HasOnlyUnfinishedRows(state.token)) {
+        !target_.MayRestartSilently(state.token, input_id_)) {
       bulk::ThrowAmbiguousRepetition(cause);
     }
     return options_.should_resume;

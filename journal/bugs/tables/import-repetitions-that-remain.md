@@ -37,6 +37,22 @@ The rule also closed cases that no tester had shown: a finished import or `resto
 - *Batches whose sent rows are a prefix of the import that replaced them.* The repetition and a new input with that prefix differ only in rows that the first run never sent.
 - *Unlimited history.* A catalog of bounded size has equal states for two histories, one with an input and one without. It must then guess or refuse new inputs for ever. The limit is 8,192 other inputs of the same name, against 1,024 jobs of any table before.
 
-Batches of over 16 MiB are checked against a re-created table only by their first 16 MiB. For a table with a time to live, a second import renews a row with equal elements whose writer chose another time to live.
+For a table with a time to live, a second import renews a row with equal elements whose writer chose another time to live.
 
 **Tests.** `tests/python/test_python_input_records.py`, `InputLogTest`, and `test_histories_match_the_model`, which repeats any earlier import at any time, and fails for each of its seeds without the fix.
+
+**A lead of the operator's model tester** then showed that a part of `restore --table` without a checkpoint published over a later version. It now uses the records of the other parts (`test_late_part_of_a_table_restore_needs_a_choice_after_a_publication`).
+
+**An independent model tester of the fix** found seven more cases in twenty minutes, three of them regressions. None needed another rule, but each was a place where the records were incomplete or were not consulted.
+
+| Case | Fix |
+|---|---|
+| Batches that share only their first one, across a publication | The prefix is recorded again when it has doubled, and is extended by the checkpoint of its own version. Once that version is forgotten, up to half of the sent rows are unknown. |
+| An import that 0.4.0 had left unfinished reverted its successor (regression) | The successor records it from its checkpoint. An import that *finished* under 0.4.0 has left nothing. |
+| Batches of over 16 MiB overwrote a re-created table | They need an empty table. I had checked only their first rows, so that several parts could be imported again without a flag. |
+| A replaced import resumed after a rewrite of unchanged rows (regression) | The rewrite removes the checkpoint, like any run that replaces another. |
+| An interrupted `restore --table` replaced a table that was created since | A created table has no switch, so its ID is compared with those of the restore's versions. If these were dropped, the restore needs a choice. |
+| A repetition replaced a later import into a hidden table | A later record of the same IDs counts, also if it is unfinished. |
+| A paused run replaced a successor that was skipping its written batches (regression) | That successor records its input before it skips. |
+
+The first push also broke `NeedsASnapshotAfterAMissedBatch`, which I had not run: a snapshot without its last byte, the empty list, still decoded. An empty list is now omitted.

@@ -18,6 +18,8 @@ using State = WriteCheckpoint::State;
 
 constexpr size_t kMaxCheckedKeyCount = 256;  // Per batch.
 constexpr size_t kScannedSlotCount = 128;    // Per batch.
+constexpr std::string_view kLaterPublicationCause =
+    "this restore would replace a version that may have been published since";
 
 // Passes the keys of the slots of `part` to `is_match`, and returns the first that it accepts.
 std::optional<std::string> SearchKeys(Client& client, const Part& part, const ScanOptions& options,
@@ -66,14 +68,9 @@ bool RestoreTarget::CheckStart(const protocol::CatalogReply& catalog,
   if (input_.HasSelection()) {
     if (!state || state->contents_id != input_.ComputeContentsId(catalog.tables)) return false;
     const std::vector<const TableRecord*> tables = input_.MatchTables(catalog.tables);
-    const auto is_later_publication = [&](const TableRecord& table) {
-      return table.IsPublished() && table.switch_version > state->token &&
-             table.creation_id != input_.GetInputId() && input_.HasTableName(table.definition.name);
-    };
     if (!options_.should_restart && !options_.should_resume &&
-        std::ranges::any_of(tables, IsStaged) &&
-        std::ranges::any_of(catalog.tables, is_later_publication)) {
-      ThrowAmbiguousRepetition("this restore would replace a version that was published since");
+        std::ranges::any_of(tables, IsStaged) && MayReplaceLaterTable(catalog, state->token)) {
+      ThrowAmbiguousRepetition(kLaterPublicationCause);
     }
     if (std::ranges::none_of(tables, IsLive)) return true;
     return HasFinished(catalog, *state) &&
@@ -121,7 +118,8 @@ bool RestoreTarget::CheckStart(const protocol::CatalogReply& catalog,
 bool RestoreTarget::CheckFinishedRestore(const protocol::CatalogReply& catalog,
                                          const WriteCheckpoint& checkpoint) const {
   if (options_.should_restart) return false;
-  const std::optional<protocol::InputRecord> run = FindLastRun(catalog);
+  const std::optional<protocol::InputRecord> run =
+      FindLastRun(catalog, /*includes_other_parts=*/false);
   if (input_.HasSelection()) {
     const std::vector<const TableRecord*> tables = input_.MatchTables(catalog.tables);
     if (!std::ranges::all_of(tables, IsLive)) {
@@ -129,20 +127,21 @@ bool RestoreTarget::CheckFinishedRestore(const protocol::CatalogReply& catalog,
       const auto is_published = [&](const TableRecord& table) {
         return table.IsPublished() && input_.HasTableName(table.definition.name);
       };
-      const auto is_later_table = [&](const TableRecord& table) {
-        return is_published(table) && run && table.switch_version > run->token;
-      };
       const auto is_importing = [](const TableRecord* table) {
         return table != nullptr && !IsLive(table);
       };
       const bool has_finished =
           (run && run->is_finished) || (state && HasFinished(catalog, *state)) ||
           (std::ranges::any_of(tables, IsLive) && std::ranges::none_of(tables, is_importing));
-      if ((has_finished && std::ranges::any_of(catalog.tables, is_published)) ||
-          std::ranges::any_of(catalog.tables, is_later_table)) {
+      if (has_finished && std::ranges::any_of(catalog.tables, is_published)) {
         ThrowError(
             "a version that an earlier run has restored was dropped since; pass --restart to "
             "restore it again, also over newer writes");
+      }
+      // This part may have no checkpoint, although the restore began before the publication.
+      const auto last_run = FindLastRun(catalog, /*includes_other_parts=*/true);
+      if (last_run && !options_.should_resume && MayReplaceLaterTable(catalog, last_run->token)) {
+        ThrowAmbiguousRepetition(kLaterPublicationCause);
       }
       return false;
     }
@@ -169,15 +168,36 @@ bool RestoreTarget::CheckFinishedRestore(const protocol::CatalogReply& catalog,
   return true;
 }
 
+bool RestoreTarget::MayReplaceLaterTable(const protocol::CatalogReply& catalog,
+                                         protocol::WriterToken token) const {
+  // A table that was created has no switch, so only its ID tells its age. Without a version of the
+  // run to compare that with, a job that still runs shows that it has had none yet.
+  const protocol::JobRecord* const job = FindRestoreJob(catalog);
+  const bool is_running = job != nullptr && job->input_id == input_.GetInputId();
+  protocol::TableId first_later_id = 0;
+  for (const TableRecord* const table : input_.MatchTables(catalog.tables)) {
+    if (IsStaged(table)) first_later_id = std::max(first_later_id, table->id);
+  }
+  if (first_later_id == 0 && is_running) first_later_id = protocol::kMaxTableId;
+  return std::ranges::any_of(catalog.tables, [&](const TableRecord& table) {
+    return table.IsPublished() && table.creation_id != input_.GetInputId() &&
+           input_.HasTableName(table.definition.name) &&
+           (table.switch_version > token ||
+            (table.switch_version == 0 && table.id > first_later_id));
+  });
+}
+
 protocol::InputIdentity RestoreTarget::GetIdentity() const {
   // Every credential can read it, so it must not reveal the input ID.
   return {ComputeChecksum(fmt::format("{:016x} {}", input_.GetInputId(), input_.GetJobName()))};
 }
 
 std::optional<protocol::InputRecord> RestoreTarget::FindLastRun(
-    const protocol::CatalogReply& catalog) const {
-  const bool has_other_part = std::ranges::any_of(
-      ListRestores(catalog), [this](const protocol::EndedJob& job) { return IsOtherPart(job); });
+    const protocol::CatalogReply& catalog, bool includes_other_parts) const {
+  const bool has_other_part =
+      !includes_other_parts &&
+      std::ranges::any_of(ListRestores(catalog),
+                          [this](const protocol::EndedJob& job) { return IsOtherPart(job); });
   std::optional<protocol::InputRecord> run;
   for (const protocol::InputRecord& record : catalog.inputs.trailer.value()) {
     if (record.identity == GetIdentity() && (record.is_finished || !has_other_part)) run = record;

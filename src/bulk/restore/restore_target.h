@@ -38,8 +38,12 @@ class RestoreTarget {
   const protocol::JobRecord* FindRestoreJob(const protocol::CatalogReply& catalog) const;
 
  private:
-  // Returns the record of the last run of this input, other than another part of this restore.
-  std::optional<protocol::InputRecord> FindLastRun(const protocol::CatalogReply& catalog) const;
+  // Returns whether a selected name may have got its published table after the job `token` began.
+  bool MayReplaceLaterTable(const protocol::CatalogReply& catalog,
+                            protocol::WriterToken token) const;
+  // Returns the record of the last run of this input. Another part of this restore is such a run.
+  std::optional<protocol::InputRecord> FindLastRun(const protocol::CatalogReply& catalog,
+                                                   bool includes_other_parts) const;
   // Returns the restores with this job name that the catalog remembers, in order of token. A
   // running one has no `end_version`.
   std::vector<protocol::EndedJob> ListRestores(const protocol::CatalogReply& catalog) const;
