@@ -1,47 +1,65 @@
 """Open bugs of the table catalog. Each test shows one, and is expected to fail."""
 
-import concurrent.futures
 import contextlib
 
-from harness.bulk import connect_native_client, import_client_package
-from harness.catalog import RowStatus, encode_row_key, put_rows
+import redis
+
+from harness.bulk import (ArrayFiles, connect_native_client, get_write_position,
+                          import_client_package, kill_process_when, list_tables, make_rows,
+                          start_cli)
+from harness.catalog import encode_row_key
 from harness.known_bugs import expect_known_bug, mark_known_bug
-from harness.programs import wait_until
-
-NODE_COUNT = 4
+from harness.programs import TIMEOUT_SECONDS
 
 
-@mark_known_bug("without etcd, a freeze ends only if every registered node answers", strict=False)
-def test_freeze_ends_while_etcd_and_one_node_are_down(cluster):
-    slotkv = import_client_package()
-    cluster.create(nodes=NODE_COUNT, cores=1)
-    cluster.kill_processes(3)
-    wait_until(lambda: cluster.get_cluster_status()["nodes"][3]["replicas"] == 0)
-    [etcd] = cluster.get_processes(NODE_COUNT)
-
-    def write_to_frozen_table():
-        """Pauses etcd during a publication. Returns False if that has outrun the pause."""
-        table = client.open_table("items")
-        keys = [encode_row_key(table.version, 0)]
-        wait_until(lambda: put_rows(cluster, keys) == {RowStatus.OK})
-        publication = executor.submit(client.publish, [client.create_version("items", "int8", 1)])
-        while not publication.done() and put_rows(cluster, keys) == {RowStatus.OK}:
-            pass
-        etcd.suspend()
-        with contextlib.suppress(slotkv.TableReplacedError), expect_known_bug(
-                slotkv.RequestTimeoutError):
-            table.put_rows(range(100), [[1]] * 100, timeout=12)
-            if not publication.done():
-                return True
-        etcd.resume()
-        with contextlib.suppress(TimeoutError):  # It is aborted if its barrier was incomplete.
-            publication.result()
-        return False
-
-    with (connect_native_client(cluster) as client,
-          concurrent.futures.ThreadPoolExecutor() as executor):
+@mark_known_bug("the repetition of a finished drop by name equals a first drop of the new table")
+def test_blind_repetition_of_a_drop_keeps_a_new_table(cluster):
+    cluster.create(cores=1)
+    with connect_native_client(cluster) as client:
         client.create_table("items", "int8", 1)
-        try:
-            wait_until(write_to_frozen_table)
-        finally:
-            etcd.resume()
+        cluster.run_cli("table", "drop", "items")
+        client.create_table("items", "int8", 1)
+        start_cli(cluster, "table", "drop", "items").communicate()
+    tables = list_tables(cluster)
+    with expect_known_bug():
+        assert "items" in tables
+
+
+@mark_known_bug("a repetition with other IDs and other paths equals another part of the table")
+def test_repetition_with_regenerated_ids_finishes_the_table(cluster, tmp_path):
+    def make_command(name, first_id):
+        files = ArrayFiles(tmp_path, name).save_arrays(range(first_id, 3000),
+                                                       make_rows(3000 - first_id, 4))
+        return "import", "--table", "items", *files.flags
+
+    cluster.create(cores=1)
+    kill_process_when(start_cli(cluster, *make_command("first", 1), "--max-rate=100"),
+                      lambda: get_write_position(cluster) > 0)
+    cluster.run_cli(*make_command("second", 0))
+    state = list_tables(cluster)["items"]["state"]
+    with expect_known_bug():
+        assert state == "live"
+
+
+@mark_known_bug("a node authorizes a key by the catalog that it has on arrival", strict=False)
+def test_key_pattern_reaches_no_row_through_an_outdated_node(cluster, tmp_path):
+    (tmp_path / "team").write_text("team s3cr3t")
+    path = tmp_path / "credentials.toml"
+    path.write_text('[team]\npassword_file = "team"\nread_keys = ["*"]\n')
+    cluster.programs.environment["SLOTKV_PASSWORD"] = "admin s3cr3t"
+    cluster.create(cores=1, memory="128MiB", server_option=f"credentials-file={path}")
+    cluster.wait_until_settled()
+    team_client = cluster.connect_to_node(2, password="team s3cr3t")
+    connection = team_client.connection_pool.get_connection("GET")
+    [node] = cluster.get_processes(2)
+    node.suspend()
+    try:
+        with import_client_package().Client(cluster.seed, password="admin s3cr3t",
+                                            timeout=TIMEOUT_SECONDS) as client:
+            table = client.create_table("items", "float32", 4)
+            table.put_rows([0], make_rows(1, 4))
+        connection.send_command("GET", encode_row_key(table.version, 0))
+    finally:
+        node.resume()
+    with contextlib.suppress(redis.RedisError), expect_known_bug():
+        assert connection.read_response() is None

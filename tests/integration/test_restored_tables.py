@@ -69,14 +69,12 @@ def test_nothing_of_a_dropped_table_applies_to_the_restored_one(cluster, tmp_pat
 def test_table_of_another_cluster_with_an_equal_id_is_another_table(
         cluster, other_cluster, tmp_path):
     other_cluster.create()
-    for target in (cluster, other_cluster):  # After equal restores, both assign the same IDs.
-        create_tables(target, ["restored"])
-        target.run_cli("table", "drop", "restored")
     path = tmp_path / "all.dump"
     import_arrays(cluster, tmp_path, "items", IDS, ROWS)
     cluster.run_cli("dump", path)
     with connect_native_client(other_cluster) as client:
-        old_table = client.create_table("items", ROWS.dtype, 4)
+        other_cluster.run_cli("restore", path)  # An empty cluster keeps the dump's IDs.
+        old_table = client.open_table("items")
         assert read_tables(other_cluster)[0].id == read_tables(cluster)[0].id
         client.drop_table("items")
         other_cluster.run_cli("restore", path)

@@ -1,9 +1,13 @@
-# Open: a cluster that starts from a cold copy reuses table IDs
+# A cluster that started from a cold copy reused table IDs
 
-**Found by** an independent model tester of the fixes for recoveries. After all nodes and etcd were put back to a cold copy, a new table got the ID of a table from the discarded history. A client that had kept running wrote to it through its old handle.
+**Found by** an independent model tester of the fixes for recoveries. After all nodes and etcd were put back to a cold copy, a new table got the ID of a table from the discarded history. A client that had kept running wrote to it through its old handle. Writer tokens were reused in the same way.
 
 **Cause.** A forced recovery skips table IDs, but a start from a copy looks like any restart.
 
-**Not attempted.** Each restart already skips a random count of map versions. Table IDs could do the same, at the price of a catalog change per restart. Until then, restart the clients after such a rollback.
+**Fix.** Such a start replaces every process. So each process, the first time that it proposes a command which may create a table or a job, skips a random count of up to 2^20 table IDs and 2^24 versions in the same batch. A restart alone changes no catalog, and an empty catalog skips no ID, so a restore still keeps those of its dump.
 
-**Test.** `bug_cold_copy_rollback_reuses_table_id` is expected to fail.
+**Rejected.** A larger gap makes a collision rarer, but the ranges in which a raw key counts as a row must span the gaps, and random 16-byte keys fall into them.
+
+**Cost.** Two histories that create `n` tables together collide with a probability of about `n` in a million. The range of recently forgotten IDs grows from 2^16 to 2^22, which a random key meets with a probability of 2^-42. The IDs last for about three million controller processes. An old handle whose ID is above the new ones times out instead of getting `TableDroppedError`.
+
+**Test.** `test_handle_and_token_of_a_discarded_history_reach_nothing`.

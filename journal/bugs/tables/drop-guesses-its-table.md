@@ -23,3 +23,7 @@ I considered letting the refusal finish the earlier drop. A loop that retries wo
 **Cost.** Such a repetition now fails where it succeeded. A process that is killed after the removal of the entry leaves no evidence, so only the exact forms are safe to repeat blindly.
 
 **Test.** `CatalogModelTest` with the planted bugs `drop_is_taken_for_repetition` and `repeated_drop_takes_new_versions`; `test_drop_of_a_reused_name_needs_a_choice`; `test_python_drop_returns_although_its_last_request_fails`.
+
+**No fix exists for that last case.** Take two executions. In both, a drop by name sends its last request, and a new table of that name is created and written. In the first, the process was killed before its exit, and its caller repeats it. In the second, it exited, and the caller now drops the new table on purpose. The nodes and the new process get the same messages in both, so they act alike: either the first loses the table, or the second does not drop it. A record after the exit is impossible, and a later request only moves the moment.
+
+An import escapes this by its contents, which differ for most new requests. A drop has none, so the safe reading would refuse *every* drop by name of a name that was ever dropped, which is the ordinary use. Only the caller can add the missing fact, with a handle or `--expected`. `test_blind_repetition_of_a_drop_keeps_a_new_table` is expected to fail.

@@ -15,3 +15,5 @@ late failure does not repeat the scan.
 **Cost.** Three more syncs.
 
 **Test.** `test_export_completes_after_a_failure_between_its_renames` in `tests/integration/test_bulk_files.py`.
+
+**The remainder has no fix.** Linux changes no two names in one step, so some state lies between the old pair and the new one. It has either a missing file or files of two exports, and only the first makes a reader fail. Links into a directory that is switched would be atomic, but the outputs would no longer be plain files. The repeated command completes the pair.

@@ -24,3 +24,5 @@ IDs or its directory. Letting `--restart` replace every import of those paths wa
 the command's paths: the option that is rejected above. The command now computes the sample checksum of 0.3.0, and replaces only the job whose name has it.
 The directory's checksum is not compared, since two parts can be staged in one directory in turn. A part whose IDs were regenerated therefore leaves its table hidden, and the command
 names the unfinished job. `test_only_its_own_ids_replace_a_migrated_import` uses the archive of a real 0.3.0 cluster, and fails without the fix.
+
+**A repetition with other IDs on another machine cannot be recognized.** It shares neither IDs, paths nor host with the interrupted run, so it sends what another part of the table would send. If it ended the first job, a table with a killed part would appear without that part's rows. The table therefore stays hidden, and the command names the job that hides it. `test_repetition_with_regenerated_ids_finishes_the_table` is expected to fail.
