@@ -121,10 +121,16 @@ bool ImportTarget::IsRunning(const InputRecord& run) const {
 
 std::vector<InputRecord> ImportTarget::ListRecords(uint64_t input_id) const {
   const bool follows_publications = table_id_ == 0;
+  // A command that has found its input in a published version, and written nothing, has no record.
+  const auto was_published = [&](const InputRecord& record) {
+    const auto table =
+        std::ranges::find(catalog_.tables, record.table_id, &protocol::TableRecord::id);
+    return record.was_published || table == catalog_.tables.end() || table->switch_version != 0;
+  };
   std::vector<InputRecord> records;
   for (const InputRecord& record : catalog_.inputs.trailer.value()) {
     if (record.input_id == input_id &&
-        (record.table_id == table_->id || (follows_publications && record.was_published))) {
+        (record.table_id == table_->id || (follows_publications && was_published(record)))) {
       records.push_back(record);
     }
   }

@@ -1,5 +1,6 @@
 """An input that an earlier run has begun to write is resumed, proven harmless or refused."""
 
+import asyncio
 import concurrent.futures
 import threading
 
@@ -48,15 +49,25 @@ def interrupt_batches(client, name, batches):
         client.import_batches(name, generate_batches(), max_rate=10_000)
 
 
+def send_command(cluster, body):
+    """Returns whether it has succeeded."""
+    with cluster.open_socket() as connection:
+        connection.sendall(encode_frame(CHANGE_CATALOG, body))
+        return read_frame(connection.makefile("rb"))[1][0] == 0
+
+
 def publish_version(client, name, value):
     version = client.create_version(name, "float32", 4)
     version.put_rows(IDS, make_rows(value))
     client.publish([version])
 
 
-@pytest.mark.parametrize("flags", [[], ["--resume"]])
-def test_import_that_created_its_table_reverts_no_successor(shared_cluster, client, table_name,
-                                                            tmp_path, flags):
+@pytest.mark.parametrize("is_hidden, flags", [(True, []), (True, ["--resume"]),
+                                              (False, ["--resume"])])
+def test_interrupted_import_reverts_no_successor(shared_cluster, client, table_name, tmp_path,
+                                                 is_hidden, flags):
+    if not is_hidden:
+        client.create_table(table_name, "float32", 4)
     rows = make_rows(1)
     command = make_command(tmp_path, table_name, rows)
     kill_import(shared_cluster, client, command)
@@ -93,7 +104,7 @@ def test_replaced_batches_are_recognized_after_an_equal_first_batch(client, tabl
     assert (table.get_rows(IDS[1:1501])[0] == 3).all()
 
 
-@pytest.mark.parametrize("history", ["finished", "interrupted", "replaced", "rewritten"])
+@pytest.mark.parametrize("history", ["finished", "interrupted", "replaced", "rewritten", "resumed"])
 def test_only_a_known_input_needs_restart_after_a_publication(shared_cluster, client, table,
                                                               tmp_path, history):
     command = make_command(tmp_path, table.name, make_rows(1))
@@ -105,6 +116,9 @@ def test_only_a_known_input_needs_restart_after_a_publication(shared_cluster, cl
         shared_cluster.run_cli(*command, "--new-version")
         client.publish([client.list_versions(table.name)[-1][0]])
         cursor, table = client.take_cut(), client.open_table(table.name)
+    if history == "resumed":
+        assert "writes nothing" in shared_cluster.run_cli(*command, "--resume").stderr
+    if history == "rewritten":
         process = start_cli(shared_cluster, *command, "--max-rate=20")
         wait_until(lambda: any(len(changes.ids) for changes in table.read_changes(cursor)))
     if history == "replaced":
@@ -150,9 +164,11 @@ def test_input_of_a_dropped_table_is_written_only_to_absent_rows(shared_cluster,
     assert read_values(client, table.name) == {1}
 
 
-@pytest.mark.parametrize("change", ["state", "state during the run", "expiry time"])
+@pytest.mark.parametrize("is_concurrent", [False, True])
+@pytest.mark.parametrize("change", ["state", "expiry time"])
 def test_second_import_keeps_the_rest_of_a_row_with_equal_elements(shared_cluster, client,
-                                                                   table_name, change):
+                                                                   table_name, change,
+                                                                   is_concurrent):
     table = client.import_batches(table_name, [make_rows(1)], optimizer=slotkv.Adagrad())
     key, values = encode_row_key(table.version, 7), []
 
@@ -168,12 +184,13 @@ def test_second_import_keeps_the_rest_of_a_row_with_equal_elements(shared_cluste
 
     with open_batch_proxy(shared_cluster) as proxy:
         proxy.filter_write = change_row
-        if change != "state during the run":
+        if not is_concurrent:
             change_row()
         with slotkv.Client(proxy.seed, password="", timeout=120) as proxied_client:
             with pytest.raises(slotkv.ImportFailedError, match="rows have changed"):
                 proxied_client.import_batches(table_name, [make_rows(1)])
     assert [client.get(key)] == values
+    assert (shared_cluster.connect_to_node().ttl(key) > 0) == (change == "expiry time")
 
 
 def test_second_import_stops_one_that_awaits_its_first_batch(client, table):
@@ -375,11 +392,9 @@ def test_last_command_of_a_killed_run_does_not_stop_its_repetition(shared_cluste
         return not bodies
 
     def deliver_command(body):
-        while not is_delivered.is_set():
-            with shared_cluster.open_socket() as connection:
-                connection.sendall(encode_frame(CHANGE_CATALOG, bodies[0]))
-                if read_frame(connection.makefile("rb"))[1][0] == 0:
-                    is_delivered.set()
+        if not is_delivered.is_set():
+            wait_until(lambda: send_command(shared_cluster, bodies[0]))
+            is_delivered.set()
         return True
 
     with open_batch_proxy(shared_cluster) as proxy:
@@ -391,6 +406,36 @@ def test_last_command_of_a_killed_run_does_not_stop_its_repetition(shared_cluste
         shared_cluster.programs.run_command("slotkv", *command, "--seed", proxy.seed)
     assert is_delivered.is_set()
     assert read_values(client, table.name) == {1}
+
+
+def test_cancelled_import_of_a_new_table_does_not_stop_its_repetition(shared_cluster, client,
+                                                                      table_name):
+    bodies = []
+
+    def swap_commands(body):
+        """Holds the first BeginJob back until that of the repetition has been planned."""
+        if not body.startswith(BEGIN_JOB) or len(bodies) == 2:
+            return True
+        if not bodies:
+            bodies.append(body)
+        if body == bodies[0]:
+            return False
+        bodies.append(body)
+        wait_until(lambda: send_command(shared_cluster, bodies[0]))
+        return True
+
+    async def cancel_and_repeat_import(seed):
+        async with slotkv.AsyncClient(seed, password="", timeout=120) as async_client:
+            task = asyncio.ensure_future(async_client.import_batches(table_name, [make_rows(1)]))
+            await asyncio.to_thread(wait_until, lambda: bodies)
+            task.cancel()
+            await async_client.import_batches(table_name, [make_rows(1)])
+
+    with open_batch_proxy(shared_cluster) as proxy:
+        proxy.filtered_types, proxy.filter_write = {CHANGE_CATALOG}, swap_commands
+        asyncio.run(cancel_and_repeat_import(proxy.seed))
+    assert len(bodies) == 2
+    assert read_values(client, table_name) == {1}
 
 
 def test_paused_run_does_not_replace_a_successor_that_writes(shared_cluster, client, table,

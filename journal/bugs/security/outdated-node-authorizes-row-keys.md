@@ -8,6 +8,7 @@
 |---|---|
 | No pattern matches a key in the form of a row key, or none while the catalog is empty | One random 16-byte key in 2^23 has that form, and would be refused for ever. |
 | A query of the catalog before such a key is allowed | The request can still wait, in a pause or a failover, until the table exists. |
+| A first table ID that every node derives from the cluster ID | It covers no restored table. It was not built. |
 | A barrier before the first row | It does not wait for a node that is down, which is the outdated one. |
 
 **What would fix it.** A flag in forwarded requests and in local operations, "authorized as an ordinary key", for which the executing replica refuses a table's row. That touches every read and write path, and has not been tried.

@@ -54,5 +54,6 @@ For a table with a time to live, a second import renews a row with equal element
 | An interrupted `restore --table` replaced a table that was created since | A created table has no switch, so its ID is compared with those of the restore's versions. If these were dropped, the restore needs a choice. |
 | A repetition replaced a later import into a hidden table | A later record of the same IDs counts, also if it is unfinished. |
 | A paused run replaced a successor that was skipping its written batches (regression) | That successor records its input before it skips. |
+| Its leads: an expiry time set during a rewrite, and a `--resume` that writes nothing and so has no record | The rewrite's condition includes whether the row expires. A record counts for the name once its version has been published. |
 
 The first push also broke `NeedsASnapshotAfterAMissedBatch`, which I had not run: a snapshot without its last byte, the empty list, still decoded. An empty list is now omitted.

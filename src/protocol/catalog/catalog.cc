@@ -168,8 +168,9 @@ void Catalog::RemoveTable(TableId table_id) {
   const uint64_t name_hash = ComputeChecksum(EditTable(table_id).definition.name);
   name_index_.erase({name_hash, table_id});
   // Only a command that has reached the table by its name can be repeated on another one.
+  const bool was_switched = tables_.at(table_id).switch_version != 0;
   inputs_.RemoveRecords(name_hash, [&](const InputRecord& record) {
-    return record.table_id == table_id && !record.was_published;
+    return record.table_id == table_id && !record.was_published && !was_switched;
   });
   tables_.erase(table_id);
   state_.last_forgotten_table_id = std::max(state_.last_forgotten_table_id, table_id);

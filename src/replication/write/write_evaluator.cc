@@ -106,8 +106,12 @@ WriteEvaluator::Result WriteEvaluator::ResolveCondition(WriteOperation& operatio
   const bool has_new_time_passed =
       mutation.HasExpiry() &&
       mutation.expiry_time_ms <= core_.ReadSlotClock(operation.slot).GetExpiredByMs();
+  // A job's put of an equal value must neither add nor remove an expiry time.
+  const bool changes_equal_row = write.condition == WriteCondition::kIfEqual &&
+                                 operation.catalog_checks >> protocol::kWriterTokenShift != 0 &&
+                                 (state.expiry_time_ms != 0) != mutation.HasExpiry();
   const bool may_pass =
-      IsMet(write.condition, state.is_present) &&
+      IsMet(write.condition, state.is_present) && !changes_equal_row &&
       IsMet(write.expiry_condition, state.expiry_time_ms, mutation.expiry_time_ms);
   if (has_new_time_passed) {
     mutation = {MutationType::kDelete, mutation.key};
