@@ -78,6 +78,10 @@ void Replicator::Poll() {
   if (sweeps_.retry_sweep_.IsAboutToStart(now)) {
     roles_.stream_sender.Tick();
     stream_receiver_.Tick();
+    peers_.VisitPeers([this](const Peer& peer) {
+      if (peer.incoming->is_active)
+        leases_.leaderless_sessions.SuspectNodeIfSilent(peer.endpoint.node);
+    });
   }
   ContinueSweep(core_, sweeps_.retry_sweep_, now,
                 [this, now](Replica& replica) { Tick(replica, now); });
@@ -217,8 +221,9 @@ void Replicator::Tick(Replica& replica, Instant now) {
       }
     }
     replica.GetLeadership()->uncommitted_keys.FreeIndex();
-  } else if (replica.HasLeaderPeer()) {
-    needs_tick |= Follower::TickFollower(replica, now);
+  } else if (replica.HasLeaderPeer() && Follower::TickFollower(replica, now)) {
+    needs_tick = true;
+    leases_.leaderless_sessions.SuspectNodeIfSilent(replica.GetLeader().node);
   }
   const bool is_repairing = replica.IsDamaged() && roles_.record_repairer.Tick(replica);
   if (replica.IsEvicted()) log_.disposal.TickEviction(replica);

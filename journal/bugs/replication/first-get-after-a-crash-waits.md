@@ -6,9 +6,9 @@
 
 **Fix.** A follower also suspects its leader when a connection to it is refused, and when a pending configuration replaces a leader that is marked down. The rules of a session are unchanged.
 The first trigger is needed because followers commit nothing in a pending epoch, so a slot with a write in flight needs its session before that.
+A paused or disconnected leader refuses no connection. So a follower with an uncommitted entry also suspects, at its tick of 100 ms, a leader that has been silent for 25 ms.
+My first version of that checked before the tick had retired the committed entries, and probed healthy leaders; `StreamTest` counted the messages.
 
-**Cost.** Each failover exchanges the followers' logs, as it did whenever a client was reading.
+**Cost.** Each failover exchanges the followers' logs, as it did whenever a client was reading. So does a stall of a leader with writes in flight.
 
-**What remains.** A paused or disconnected leader refuses no connection. If no client reads any of its slots before it is marked down, the slots with a write in flight wait for the rest of its lease, at most 0.4 s.
-
-**Tests.** `LeaderlessReadTest.FirstReadInThePendingEpochIsServed`, `RefusedConnectionCommitsTheLastEntriesBeforeThePendingEpoch` and `test_followers_of_a_crashed_leader_start_sessions_before_any_read`.
+**Tests.** `LeaderlessReadTest.FirstReadInThePendingEpochIsServed`, `RefusedConnectionCommitsTheLastEntriesBeforeThePendingEpoch`, `FollowersCommitTheLastEntriesOfASilentLeaderWithoutARead` and `test_followers_of_a_crashed_leader_start_sessions_before_any_read`.

@@ -52,7 +52,10 @@ void LeaderlessSessions::SuspectLeader(SlotId slot) {
 }
 
 void LeaderlessSessions::SuspectNode(NodeId node) {
-  if (!core_.cluster.HasMap() || !IsInWindow(node, core_.host.GetTime())) return;
+  if (!core_.cluster.HasMap() || !gate_.IsEnabled() || suspicions_.contains(node) ||
+      !IsInWindow(node, core_.host.GetTime())) {
+    return;
+  }
   const auto& ranges = core_.cluster.GetMap().ranges;
   const auto range = std::ranges::find_if(ranges, [&](const protocol::SlotRange& candidate) {
     const std::optional<Group> group = committer_.FindGroup(candidate.assignment);

@@ -33,6 +33,11 @@ class LeaderlessSessions {
   // The same for any slot that `node` leads. Followers commit nothing once the failover has begun,
   // so the sessions of a crashed leader must not wait for the first read.
   void SuspectNode(NodeId node);
+  // Calls SuspectNode() if `node` has been silent for kFollowerCommitDelay. For a leader whose
+  // entries await their commit: a paused one refuses no connection.
+  void SuspectNodeIfSilent(NodeId node) {
+    if (core_.host.GetTime() >= committer_.GetEarliestOfferTime(node)) SuspectNode(node);
+  }
   // Sends the requests that reads have claimed with FollowerGate::ClaimRenewal().
   void SendClaimedRequests();
   bool HasGrant(SlotId slot) const { return gate_.IsLeaderless(slot, gate_.GetVersion(slot)); }

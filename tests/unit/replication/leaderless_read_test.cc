@@ -228,6 +228,16 @@ TEST_F(LeaderlessReadTest, RefusedConnectionCommitsTheLastEntriesBeforeThePendin
   for (const NodeId node : {1, 2}) EXPECT_EQ(ReadWithoutLeader(node, "k"), "v2");
 }
 
+TEST_F(LeaderlessReadTest, FollowersCommitTheLastEntriesOfASilentLeaderWithoutARead) {
+  SendWriteTo({1, 2});
+  Isolate(0);
+  RunFor(milliseconds(250));  // No silent node is marked down sooner.
+  SetNodeState(0, protocol::NodeState::kDown);
+  Propose({1, 2});
+  RunFor(milliseconds(20));
+  for (const NodeId node : {1, 2}) EXPECT_EQ(ReadWithoutLeader(node, "k"), "v2");
+}
+
 TEST_F(LeaderlessReadTest, PendingEpochOfAnotherLeaderEndsTheGrant) {
   CommitWithoutLeader();
   Propose({3, 1, 2});
