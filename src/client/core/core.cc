@@ -40,7 +40,6 @@ bool Core::Submit(const Batch& batch, BatchObserver& observer) {
   if (call.IsGet()) read_router_.RouteGets(call, now);
   RouteItems(call, now);
   if (call.IsGet()) clock_verifier_.BeginCheck(call, now);
-  if (call.IsGet() && context_.may_hedge) idle_prober_.RecordGet(now);
   ScheduleTimer(std::min({call.deadline, GetWithdrawalTime(call), call.hedge.time,
                           call.clock_check.early_probe_time}));
   if (read_router_.TakeRefreshRequest(now)) RefreshFollowers();
@@ -81,7 +80,6 @@ void Core::HandleTimers() {
       ScheduleTimer(call.start_time + kStallTime);
     }
   }
-  if (now >= idle_prober_.GetTimerTime()) idle_prober_.QueueProbes(now);
   SendRequests(now);
   if (now >= context_.timer_time) HandleLinkTimers(now);
 

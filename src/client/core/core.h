@@ -10,7 +10,6 @@
 #include "client/core/call.h"
 #include "client/core/clock_verifier.h"
 #include "client/core/environment.h"
-#include "client/core/idle_prober.h"
 #include "client/core/node_link.h"
 #include "client/core/read_router.h"
 #include "client/core/write_delay_policy.h"
@@ -58,11 +57,7 @@ class Core final : private LinkObserver {
 
   WriteId CreateWriteId();
 
-  Instant GetTimerTime() const {
-    return std::min({timer_time_, context_.timer_time, GetIdleTimerTime()});
-  }
-  // The part of GetTimerTime() that matters even if no batch is running.
-  Instant GetIdleTimerTime() const { return idle_prober_.GetTimerTime(); }
+  Instant GetTimerTime() const { return std::min(timer_time_, context_.timer_time); }
   void HandleTimers();
 
   // Finishes all present and future batches with kCancelled or kUnknownOutcome.
@@ -78,10 +73,8 @@ class Core final : private LinkObserver {
   std::string DescribeSeedProblems() const;
   std::vector<std::string> ListNodeAddresses() const;
   const std::string& GetClusterId() const { return context_.cluster_id; }
-  // Returns whether a handshake or a probe needs events even if no batch is running.
-  bool NeedsIdleEvents() {
-    return context_.connecting_link_count > 0 || idle_prober_.IsAwaitingReply();
-  }
+  // Returns whether a handshake is in progress. It needs events even if no batch is running.
+  bool IsConnecting() const { return context_.connecting_link_count > 0; }
 
  private:
   void OnCallFinished(Call& call) override;
@@ -169,7 +162,6 @@ class Core final : private LinkObserver {
   NodeRanking ranking_{cluster_};
   ReadRouter read_router_;
   ClockVerifier clock_verifier_{cluster_, ranking_, context_};
-  IdleProber idle_prober_{cluster_, context_};
 };
 
 }  // namespace slotkv::client

@@ -173,9 +173,6 @@ bool Driver::SubmitLocked(const Batch& batch, BatchObserver& observer) {
     poll_end_ = Instant::min();
     network_.Interrupt();
   }
-  if (background_wait_end_ == Instant::max() && core_.GetIdleTimerTime() != Instant::max()) {
-    background_waiter_.Signal();
-  }
   return is_running;
 }
 
@@ -255,16 +252,11 @@ void Driver::RunCompletions(Lock& lock) {
 void Driver::RunBackgroundThread() {
   Lock lock(mutex_);
   while (!is_stopping_) {
-    const Instant now = network_.GetTime();
-    const Instant timer_time = core_.GetIdleTimerTime();
-    if (!has_poller_ && (NeedsBackgroundPoller() || now >= timer_time)) {
+    if (!has_poller_ && NeedsBackgroundPoller()) {
       PollOnce(lock, Instant::max());
     } else {
       HandOverPolling();
-      // If the timer is due, the present poller is about to run it.
-      background_wait_end_ = now < timer_time ? timer_time : now + IdleProber::kInterval;
-      WaitForSignal(lock, background_waiter_, background_wait_end_);
-      background_wait_end_ = Instant::min();
+      WaitForSignal(lock, background_waiter_, Instant::max());
     }
   }
 }

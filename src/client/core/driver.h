@@ -18,8 +18,8 @@ namespace slotkv::client {
 //
 // A submitting thread sends its own requests, unless they go to many nodes (see SendQueue). One
 // thread at a time is the poller, which receives replies for all. A synchronous caller takes that
-// role if it is free; the background thread takes it only during asynchronous batches,
-// handshakes and idle probes.
+// role if it is free; the background thread takes it only during asynchronous batches and
+// handshakes.
 class Driver final : public Backend {
  public:
   // Fetches the routing table, or throws ClientError.
@@ -68,7 +68,7 @@ class Driver final : public Backend {
   void WaitForSignal(Lock& lock, Waiter& waiter, Instant end);
   // Like WaitForSignal(), but the poller signals `waiter` also when it leaves.
   void WaitForPoller(Lock& lock, Waiter& waiter, Instant end);
-  bool NeedsBackgroundPoller() { return !running_batches_.empty() || core_.NeedsIdleEvents(); }
+  bool NeedsBackgroundPoller() const { return !running_batches_.empty() || core_.IsConnecting(); }
   // Wakes a thread to take the poller role, if the role is free and needed.
   void HandOverPolling();
   // Returns the time at which a thread that starts to wait now first calls `is_interrupted_`.
@@ -91,7 +91,6 @@ class Driver final : public Backend {
   std::list<AsyncBatch> free_batches_;
   bool is_stopping_ = false;
   Waiter background_waiter_;
-  Instant background_wait_end_ = Instant::min();
   std::thread background_thread_;
 };
 

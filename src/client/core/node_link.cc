@@ -223,9 +223,6 @@ void NodeLink::QueueRequestFrame(const Request& request, Instant now) {
     const protocol::ClockClaim claim{ToNanoseconds(send_time - bound->min_anchor_time),
                                      ToNanoseconds(bound->max_start_time - send_time)};
     end = StoreFixed(end, request.HasClockClaim() ? claim : protocol::ClockClaim{});
-  } else if (request.IsIdleProbe()) {
-    flags |= protocol::kClockFlag;
-    end = StoreFixed(end, protocol::ClockClaim{});
   }
   if (call.IsWrite() && context_.has_low_write_priority) flags |= protocol::kLowPriorityFlag;
   if (call.is_delayable) flags |= protocol::kDelayableFlag;

@@ -15,19 +15,15 @@ void RequestTable::QueueEmptyRequest(Call& call) {
   request.call = &call;
   request.call_generation = call.GetGeneration();
   request.items.clear();
-  request.max_frame_bytes =
-      sizeof(protocol::FrameHeader) + sizeof(protocol::RequestTiming) +
-      (call.IsGet() || call.GetItemCount() == 0 ? sizeof(protocol::ClockClaim) : 0);
+  request.max_frame_bytes = sizeof(protocol::FrameHeader) + sizeof(protocol::RequestTiming) +
+                            (call.IsGet() ? sizeof(protocol::ClockClaim) : 0);
 }
 
 void RequestTable::TrimFirstQueuedRequest() {
   while (!queued_.empty()) {
     Request& request = queued_.front();
     std::erase_if(request.items, [&](ItemIndex index) { return !request.IsAwaited(index); });
-    if (!request.items.empty() || request.IsIdleProbe() ||
-        (request.is_clock_probe && request.IsClockAwaited())) {
-      return;
-    }
+    if (!request.items.empty() || (request.is_clock_probe && request.IsClockAwaited())) return;
     free_.splice(free_.begin(), queued_, queued_.begin());
   }
 }

@@ -29,7 +29,6 @@ struct Request {
   bool HasFollowerRead() const { return (flags & protocol::kFollowerReadsFlag) != 0; }
   // Returns whether the call needs the clock in the reply.
   bool IsClockAwaited() const { return IsFor(*call) && call->clock_check.claim.has_value(); }
-  bool IsIdleProbe() const { return is_clock_probe && !is_get; }  // See idle_prober.h.
   bool HasClockClaim() const {
     return IsClockAwaited() &&
            (HasFollowerRead() || call->clock_check.plan != ClockCheck::Plan::kConfirmations);

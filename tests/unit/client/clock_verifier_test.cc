@@ -222,29 +222,6 @@ TEST_F(ClockVerifierTest, ManyConcurrentGetsUseConfirmationsUnlessTheyAreLeaderl
   EXPECT_TRUE(SubmitGets({1}).front().HasClaim());
 }
 
-TEST_F(ClockVerifierTest, ProbesBetweenRareGetsKeepTheAnchorsOfLeaderlessReads) {
-  StartCore(3);
-  const auto count_probes = [&](Duration duration) {
-    size_t probe_count = 0;
-    for (Duration time{}; time < duration; time += 1ms) {
-      const Requests probes = AdvanceTime(1ms);
-      EXPECT_TRUE(std::ranges::all_of(probes, &Request::IsProbe));
-      AnswerRequests(probes);
-      probe_count += probes.size();
-    }
-    return probe_count;
-  };
-  EXPECT_EQ(count_probes(1s), 0);
-  AnswerRequests(SubmitGets({0, 1, 2}));
-  EXPECT_LE(count_probes(5s), 3 * 4 * 5);
-  const Requests requests = SubmitGets({0, 1, 2});
-  EXPECT_GE(Duration(requests.at(0).frame.clock_claim.max_anchor_age_ns), 5s);
-  AnswerRequests(requests);
-  ASSERT_TRUE(IsCallDone());
-  count_probes(IdleProber::kDuration);
-  EXPECT_EQ(count_probes(1s), 0);
-}
-
 TEST_F(ClockVerifierTest, NodeThatUsesNoClaimsNeedsNoProbe) {
   hello_flags_ = 0;
   StartCore(3);
