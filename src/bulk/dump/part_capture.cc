@@ -14,11 +14,6 @@
 namespace slotkv::bulk {
 namespace {
 
-constexpr Duration kMinSweepPause = std::chrono::milliseconds(10);
-constexpr Duration kMaxSweepPause = std::chrono::milliseconds(500);
-// The next sweep must read the writes of this time too. Without a limit, sweeps that are less than
-// twice as fast as the writers would grow until the streams expire.
-constexpr Duration kMaxScanDuration = std::chrono::seconds(1);
 constexpr int kMaxResetCount = 30;  // Of one slot.
 constexpr std::chrono::seconds kCheckpointInterval(1);
 constexpr size_t kMaxSweptSlotCount = 2048;  // Per request.
@@ -38,7 +33,6 @@ PartCapture::PartCapture(Client& client, PartOutput& output, const DumpOptions& 
       output_(output),
       options_(options),
       scanner_(client, output),
-      sweep_pause_(kMaxSweepPause),
       record_count_(output.CountRecords()),
       checkpoint_time_(GetTime() + kCheckpointInterval) {
   for (SlotCapture& capture : output.GetSlots()) captures_[capture.GetSlot()] = &capture;
@@ -85,10 +79,10 @@ bool PartCapture::Advance() {
   } else if (!stream_reads_.empty()) {
     record_count = ReadStreams();
   } else if (is_sweeping) {
-    // Saturated nodes make a sweep slow. The scans get half of the time, unless streams expire.
-    const bool shares_time = !has_backlog_ && ready_id_ == 0 && sweep_pause_ == kMaxSweepPause;
-    const Duration scan_duration = std::min(GetTime() - sweep_start_time_, kMaxScanDuration);
-    sweep_time_ = GetTime() + std::max(sweep_pause_, shares_time ? scan_duration : Duration{});
+    // Saturated nodes make a sweep slow, so the scans get as much time.
+    const bool shares_time = !has_backlog_ && ready_id_ == 0;
+    sweep_time_ =
+        GetTime() + schedule_.FinishSweep(shares_time ? GetTime() - sweep_start_time_ : Duration{});
     has_backlog_ = needs_sweep_ = false;
   } else if (scanner_.GetSlotCount() > 0) {
     record_count = scanner_.StoreBatch();
@@ -206,7 +200,7 @@ uint64_t PartCapture::ReadStreams() {
     }
   }
   std::erase_if(stream_reads_, [](const ChangeItem& item) { return item.is_at_end; });
-  if (has_reset && !has_backlog_) sweep_pause_ = std::max(sweep_pause_ / 2, kMinSweepPause);
+  if (has_reset && !has_backlog_) schedule_.RecordExpiry();
   if (has_reset) QueueScans();
   return record_count;
 }

@@ -3,6 +3,7 @@
 #include "base/rate_limiter.h"
 #include "bulk/dump/base_scanner.h"
 #include "bulk/dump/search_progress.h"
+#include "bulk/dump/sweep_schedule.h"
 
 namespace slotkv::bulk {
 
@@ -50,7 +51,7 @@ class PartCapture {
   std::vector<ChangeItem> stream_reads_;  // Each has the `position` of its slot as its cursor.
   bool has_backlog_ = true;               // Until the first sweep has ended.
   bool needs_sweep_ = true;  // Before the part is ready. A cut that is not covered sets it too.
-  Duration sweep_pause_;     // It shrinks whenever a stream expires between two sweeps.
+  SweepSchedule schedule_;
   std::vector<uint8_t> reset_counts_ = std::vector<uint8_t>(kSlotCount);  // By slot.
   uint64_t ready_id_ = 0;
   uint64_t record_count_;
