@@ -40,16 +40,18 @@ async function connectNodeRedis() {
 
 async function connectGlide() {
   library.Logger.setLoggerConfig("off");
-  const client = await (isCluster ? library.GlideClusterClient : library.GlideClient).createClient({
+  const connect = () => (isCluster ? library.GlideClusterClient : library.GlideClient).createClient({
     addresses: [address],
     requestTimeout: 20000,
     periodicChecks: { duration_in_sec: 1 },
     advancedConfiguration: { connectionTimeout: 20000 },
   });
+  // glide deadlocks if it ends a scan while a failed command makes it reload its map.
+  const [client, scanClient] = [await connect(), await connect()];
   async function* scanKeys() {
     let cursor = isCluster ? new library.ClusterScanCursor() : "0";
     do {
-      const page = await client.scan(cursor, scanOptions);
+      const page = await scanClient.scan(cursor, scanOptions);
       cursor = page[0];
       yield page[1];
     } while (isCluster ? !cursor.isFinished() : cursor !== "0");

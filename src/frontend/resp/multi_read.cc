@@ -49,7 +49,9 @@ size_t MultiRead::FillStage(std::string_view command, ReadStage& stage) const {
   if (table_ && !is_version_pinned_ && offset_ > first_offset_) return offset_;
   const std::string_view items =
       inline_items_.empty() ? command.substr(0, command_size_) : inline_items_;
-  for (size_t offset = offset_; offset < items.size() && !stage.IsFull();) {
+  const size_t max_count = table_ && !is_version_pinned_ ? ComputeFirstRowCount() : SIZE_MAX;
+  for (size_t offset = offset_;
+       offset < items.size() && !stage.IsFull() && stage.size < max_count;) {
     std::string_view key = ReadBulkString(items, offset);
     if (table_) {
       const protocol::RowId id = protocol::ParseRowId(key).value_or(protocol::RowId());
@@ -60,6 +62,14 @@ size_t MultiRead::FillStage(std::string_view command, ReadStage& stage) const {
     stage.AddKey(key, offset);
   }
   return offset_;
+}
+
+size_t MultiRead::ComputeFirstRowCount() const {
+  const MemoryLimits& limits = core_.GetLimits();
+  const size_t bytes = core_.GetSemaphore().CanAcquire(limits.backlog_bytes, MemoryPriority::kLow)
+                           ? limits.backlog_bytes / 4
+                           : limits.small_bytes / 2;
+  return std::max<size_t>(bytes / (row_layout_.row_bytes + protocol::kMaxBulkOverheadBytes), 1);
 }
 
 void MultiRead::OmitOptimizerStates(std::span<storage::Lookup> lookups) const {
@@ -136,11 +146,9 @@ bool MultiRead::CheckTable() {
     }
     is_version_pinned_ = id == table_id_;
     if (is_version_pinned_) return true;
-    if (!is_streaming_) {
-      SelectTable(tables, id);
-      BeginArray();
-      return false;
-    }
+    SelectTable(tables, id);
+    BeginArray();
+    return false;
   }
   if (is_current && !is_streaming_ && std::exchange(is_version_pinned_, false)) return false;
   const std::string name = EscapeArgument(table_->name) +
@@ -176,7 +184,8 @@ void MultiRead::FlushIfLarge() {
                                 /*is_held=*/true);
   };
   update_charge();
-  if (!is_streaming_ && connection_.GetFlowControl().CanHoldOperation()) return;
+  const bool may_restart = table_ && !is_version_pinned_;
+  if (!is_streaming_ && (may_restart || connection_.GetFlowControl().CanHoldOperation())) return;
   is_streaming_ = true;
   connection_.GetStream().Write(std::string_view(reply_).substr(0, reply_.size() - 1));
   std::string(1, reply_.back()).swap(reply_);

@@ -59,6 +59,8 @@ class MultiRead {
  private:
   // Returns whether `table_id_` is the requested version and is live, after all reads so far.
   bool CheckTable();
+  // Returns the size of the first stage, whose rows are held until the version is pinned.
+  size_t ComputeFirstRowCount() const;
   void SelectTable(const protocol::TableView& tables, protocol::TableId table_id);
   void BeginArray();
   void FlushIfLarge();

@@ -192,6 +192,25 @@ TEST_F(MultiReadTest, GetRowsAwaitsTheCatalogOfTheNodesThatHaveReadItsRows) {
   EXPECT_EQ(read_while_behind(4), "*1\r\n$-1\r\n");
 }
 
+TEST_F(MultiReadTest, GetRowsSendsNoRowBeforeItKnowsItsVersion) {
+  constexpr uint32_t kRowBytes = 8 * kKiB;
+  std::vector<std::string> command = {"SLOTKV", "GETROWS", "items"};
+  const auto add_table = [&](protocol::TableId id) {
+    catalog_.AddTable({.id = id, .definition = {.name = "items", .dimension = kRowBytes / 4}});
+    AddRemoteKey(MakeRowKey(id, 7), {std::string(kRowBytes, static_cast<char>('0' + id))});
+    return protocol::TableView(catalog_, 10 * id);
+  };
+  GetNode().tables = add_table(1);
+  catalog_.MarkTableDropping(1);
+  leader_->tables = add_table(2);
+  command.resize(command.size() + 100, "7");
+  client_->Send(EncodeCommand(command));
+  world_.RunFor(50ms);
+  GetNode().tables = leader_->tables;
+  EXPECT_TRUE(client_->ReadReply() ==
+              "*100\r\n" + RepeatString(EncodeBulk(std::string(kRowBytes, '2')), 100));
+}
+
 TEST_F(MultiReadTest, GetRowsOmitsOptimizerStateOfRowsThatArriveWithoutTheCatalog) {
   catalog_.AddTable({.id = 1,
                      .definition = {.name = "items",
