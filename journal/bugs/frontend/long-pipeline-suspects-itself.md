@@ -11,4 +11,4 @@ write a possible late attempt, which awaited a probe that could not be sent.
 | Buffer the input until the client starts to read | Helps only up to the clients' memory budget, and this pipeline has 27 MB. Not built. |
 | Count only forgotten writes of other connections of the same address | Exact, since only those can be a resend. It takes 4.6 KB per core, for 64 groups of addresses. Chosen. |
 
-I first expected the zero window to be the general fix. Two such pipelines from one address still make each other suspect, which is a known issue.
+I first expected the zero window to be the general fix. Two such pipelines from one address still make each other suspect, so the node [buffers their input](unread-reply-stalls-writes.md).

@@ -183,7 +183,7 @@ void DeliveryTracker::ProbeClient(uint64_t connection_id, uint64_t sequence, uin
   Writer& writer = entry->second;
   const io::DeliveryState state = UpdateOpenTime(writer);
   // There is only one such byte, so it must follow a new mark.
-  if (state.pending_bytes > 0) return;
+  if (state.pending_bytes > 0) return writer.connection->GetFlowControl().AwaitClientRead();
   const io::Stream& stream = writer.connection->GetStream();
   // A command that has stalled behind this write is complete, unlike one that the session awaits.
   const bool has_more_input =

@@ -314,12 +314,18 @@ void FlowControl::UpdateCharge() {
       static_cast<int64_t>(charged_bytes - std::exchange(charged_bytes_, charged_bytes)));
 }
 
+void FlowControl::AwaitClientRead() {
+  is_awaiting_read_ = true;
+  UpdateCharge();
+}
+
 bool FlowControl::CheckProgress() {
   io::Stream& stream = connection_.GetStream();
   const size_t output_bytes = stream.GetOutputBytes();
-  is_monitored_ = NeedsMonitoring();
   // The kernel takes more output only once a third of its buffer of several MiB is free.
-  const size_t socket_bytes = IsOutputBlocked() ? stream.QueryUnacknowledgedBytes() : 0;
+  const size_t socket_bytes = IsBlockedByReader() ? stream.QueryUnacknowledgedBytes() : 0;
+  is_awaiting_read_ &= socket_bytes > 0;
+  is_monitored_ = NeedsMonitoring();
   const bool has_socket_drained = socket_bytes < std::exchange(checked_socket_bytes_, socket_bytes);
   if (output_bytes < std::exchange(checked_output_bytes_, output_bytes) || has_socket_drained ||
       !is_monitored_) {
@@ -327,7 +333,7 @@ bool FlowControl::CheckProgress() {
     return is_monitored_;
   }
   // A client that sends its whole pipeline before it reads is blocked until the node has taken it.
-  if (time_without_progress_ > Duration::zero() && stall_ != Stall::kNone && IsOutputBlocked() &&
+  if (time_without_progress_ > Duration::zero() && stall_ != Stall::kNone && IsBlockedByReader() &&
       semaphore_.CanAcquire(0, kLow) && !std::exchange(is_reading_ahead_, true)) {
     SLOTKV_PROBE("frontend.read_ahead");
     stream.StartReadAhead();
@@ -435,7 +441,7 @@ bool FlowControl::CanRetryMemory() const {
 
 bool FlowControl::IsBlockedByClient() const {
   const bool has_partial_input = input_bytes_ > 0 || connection_.GetStream().HasUndeliveredInput();
-  return IsOutputBlocked() || (connection_.IsRunning() && has_partial_input);
+  return IsBlockedByReader() || (connection_.IsRunning() && has_partial_input);
 }
 
 size_t FlowControl::GetBacklogLimit() const {

@@ -80,6 +80,9 @@ class FlowControl final : public RequestBudget {
   void CancelReservations();
   void UpdateCharge();
 
+  // A write cannot run until the client has read the output that the kernel holds.
+  void AwaitClientRead();
+
   // For the progress monitor.
 
   // Returns whether the connection waits for its client or for request memory.
@@ -114,6 +117,7 @@ class FlowControl final : public RequestBudget {
   void CancelWait();
   void OnGranted(MemoryGrant grant);
   bool CanRetryMemory() const;
+  bool IsBlockedByReader() const { return is_awaiting_read_ || IsOutputBlocked(); }
   bool IsBlockedByClient() const;
   bool NeedsMonitoring() const { return IsBlockedByClient() || is_request_waiting_; }
   size_t GetBacklogLimit() const;
@@ -129,8 +133,9 @@ class FlowControl final : public RequestBudget {
   bool has_unordered_reads_ = false;
   bool has_written_in_slice_ = false;
   bool has_large_read_in_slice_ = false;
-  bool is_reader_ = false;       // Its last slice had no write and left little input.
-  bool is_socket_full_ = false;  // As of the last PollOutput(), until the output has drained.
+  bool is_reader_ = false;         // Its last slice had no write and left little input.
+  bool is_socket_full_ = false;    // As of the last PollOutput(), until the output has drained.
+  bool is_awaiting_read_ = false;  // From AwaitClientRead() until the socket has no output.
   bool is_reading_ahead_ = false;
   bool is_request_waiting_ = false;  // An incomplete request is what stalls for memory.
   bool is_monitored_ = false;

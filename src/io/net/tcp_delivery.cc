@@ -15,8 +15,8 @@ enum TcpState : uint8_t { kEstablished = 1, kFinWait1 = 4, kFinWait2 = 5, kClose
 // The kernel's timestamps advance at least this often.
 constexpr Duration kMaxJiffy = std::chrono::milliseconds(10);
 
-// Requires: all output is acknowledged.
 std::optional<Duration> GetOpenAge(const tcp_info& info) {
+  if (info.tcpi_unacked > 0) return std::nullopt;  // Output that awaits a window does not count.
   // A closed socket resets the connection for new bytes, but still acknowledges repeated ones.
   if (info.tcpi_total_retrans > 0) return std::nullopt;
   // Without output, `tcpi_last_data_sent` counts from the end of the handshake.
@@ -43,7 +43,7 @@ DeliveryState QueryTcpDelivery(int descriptor) {
           .pending_bytes = static_cast<uint64_t>(pending_bytes),
           .input_idle_time = std::chrono::milliseconds(info.tcpi_last_data_recv),
           .segment_idle_time = std::chrono::milliseconds(info.tcpi_last_ack_recv),
-          .open_age = pending_bytes == 0 ? GetOpenAge(info) : std::nullopt,
+          .open_age = GetOpenAge(info),
           .has_unread_input = unread_bytes > 0,
           .has_hung_up = info.tcpi_state != kEstablished && info.tcpi_state != kFinWait1 &&
                          info.tcpi_state != kFinWait2,
