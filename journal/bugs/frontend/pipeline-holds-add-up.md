@@ -13,4 +13,7 @@ that is 3 s old. It also covers input that waited in the socket meanwhile.
 
 **Cost.** None.
 
+**Later.** With forwarding, the hold of 3 s was followed by 5 s of retries, and the timers' delays made that a little more than the documented
+8 s. The retries after a hold now last 4.75 s (`CommandsForAnOwnSlotFailWithinEightSeconds`).
+
 **Tests.** `IsolationTest.WritesAndReadsOfUnavailableSlotsShareOneTimeout` and `TimeoutOfOneSlotRefusesNoReadOfAHealthyOne`.

@@ -22,6 +22,8 @@ constexpr Duration kMaxRetryDelay = 25ms;
 constexpr Duration kIsolationTimeout = 1s;
 // Replaces kRetryTimeout for a command that arrived with one that has timed out at another leader.
 constexpr Duration kShortRetryTimeout = 1s;
+// With the hold and the delays of the timers, a command then fails within the documented 8 s.
+constexpr Duration kRetryTimeoutAfterHold = 4750ms;
 // Covers a KeyCount, and a page of 100 keys of 30 bytes.
 constexpr size_t kMinExpectedQueryBytes = 4 * kKiB;
 constexpr size_t kMaxRetainedSlotCount = 128;
@@ -120,7 +122,9 @@ void CommandRouter::HandleAttempt(Operation& operation, bool may_wait) {
   // A direct write has no request ID, so kUnknownOutcome ends it. It is in the log by then.
   if (!operation.forwarding.is_forwarded &&
       (status == KeyStatus::kMoved || (status == KeyStatus::kUnavailable && may_wait))) {
-    return AddCommand(operation);
+    AddCommand(operation);
+    queues_.at(GetSlot(operation)).was_held |= status == KeyStatus::kUnavailable;
+    return;
   }
   const SlotId slot = GetSlot(operation);
   if (!HasCommands(slot)) return;
@@ -226,7 +230,7 @@ bool CommandRouter::ScheduleRetry(SlotId slot, SlotQueue& queue, bool may_wait) 
   }
   const NodeId leader = GetLeader(slot);
   const bool has_leader_timed_out = std::ranges::count(timed_out_leaders_, leader) > 0;
-  const Duration timeout = may_wait               ? kRetryTimeout
+  const Duration timeout = may_wait ? (queue.was_held ? kRetryTimeoutAfterHold : kRetryTimeout)
                            : has_leader_timed_out ? Duration::zero()
                                                   : kShortRetryTimeout;
   if (has_abandoned_node_ || wait_time >= timeout) {

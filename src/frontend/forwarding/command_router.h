@@ -60,6 +60,7 @@ class CommandRouter {
     uint8_t run_size = 0;              // That many of `operations` are in flight or answered.
     uint8_t unanswered_count = 0;
     bool is_scheduled = false;  // It is in `ready_slots_` or `delayed_slots_`.
+    bool was_held = false;      // A direct attempt has already waited for kHoldTimeout.
   };
 
   void FinishRun(SlotId slot, SlotQueue& queue, bool may_wait);

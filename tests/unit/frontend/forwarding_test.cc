@@ -237,6 +237,15 @@ TEST_F(ForwardingTest, CommandsThatArriveTogetherShareOneTimeout) {
   EXPECT_LT(world_.GetTime() - start_time, 6s);
 }
 
+TEST_F(ForwardingTest, CommandsForAnOwnSlotFailWithinEightSeconds) {
+  GetNode().SetRoute("c", RouteKind::kHold);
+  TestClient& client = Connect();
+  const Instant start_time = world_.GetTime();
+  client.Send(RepeatString("SET c 1\r\nGET c\r\n", 5));
+  ExpectReplies(client, std::vector<std::string>(10, "-UNAVAILABLE"));
+  EXPECT_LT(world_.GetTime() - start_time, 8s);
+}
+
 TEST_F(ForwardingTest, UnavailableSlotDelaysNoOtherClient) {
   leader_->SetRoute("a", RouteKind::kHold);
   const std::string write = EncodeCommand({"SET", "a", std::string(1000, 'v')});
