@@ -2,6 +2,7 @@
 
 import contextlib
 import socket
+import time
 
 import pytest
 
@@ -42,9 +43,8 @@ def lose_pipeline(cluster, observer, fault, piece_length=WRITE_COUNT):
     with connect_to_node(cluster, RECEIVER) as (connection, reader):
         assert execute_command(connection, b"SET", b"earlier", b"value") == OK
         assert set(send_in_pieces(connection, reader, WRITES, piece_length)) == {OK}
-        assert run_pipeline(observer, [("DEL", key) for key in KEYS]) == [1] * WRITE_COUNT
-        observer.connection_pool.disconnect()
         fault(cluster, connection)
+    assert run_pipeline(observer, [("DEL", key) for key in KEYS]) == [1] * WRITE_COUNT
 
 
 def run_pipeline(client, commands):
@@ -106,6 +106,38 @@ def test_equal_pipelines_of_open_connections_succeed(cluster, observer):
         for connection, reader in (first, second, first):
             assert set(send_in_pieces(connection, reader, WRITES)) == {OK}
             assert run_pipeline(observer, [("DEL", key) for key in KEYS]) == [1] * WRITE_COUNT
+
+
+def test_pipelines_with_one_equal_write_keep_their_own_refusals(cluster, observer):
+    lose_pipeline(cluster, observer, reset_connection)
+    other_writes = WRITES[:1] + [b"SET other%d value\r\n" % index for index in range(100)]
+    with connect_to_node(cluster, OBSERVER) as (connection, reader):
+        assert send_in_pieces(connection, reader, other_writes) == [REFUSAL] + [OK] * 100
+    with connect_to_node(cluster, OBSERVER) as (connection, reader):
+        assert set(send_in_pieces(connection, reader, WRITES)[1:]) == {REFUSAL}
+
+
+def test_finished_pipelines_of_an_idle_client_may_be_repeated(cluster, observer):
+    def restart_when_idle(cluster, _connection):
+        time.sleep(3)
+        restart_all_nodes(cluster, None)
+
+    lose_pipeline(cluster, observer, restart_when_idle, piece_length=100)
+    with connect_to_node(cluster, OBSERVER) as (connection, reader):
+        new_writes = WRITES[:16] + [b"SET %s new\r\n" % key for key in KEYS[16:]]
+        assert set(send_in_pieces(connection, reader, new_writes, 100)[16:]) == {OK}
+
+
+@mark_known_bug("pipelines that follow each other look like one slow pipeline")
+def test_killed_load_may_be_repeated_with_other_values(cluster, observer):
+    with connect_to_node(cluster, RECEIVER) as (connection, reader):
+        assert set(send_in_pieces(connection, reader, WRITES, 100)) == {OK}
+        reset_connection(cluster, connection)
+    with connect_to_node(cluster, OBSERVER) as (connection, reader):
+        new_writes = WRITES[:16] + [b"SET %s new\r\n" % key for key in KEYS[16:]]
+        replies = send_in_pieces(connection, reader, new_writes, 100)
+    with expect_known_bug():
+        assert set(replies[16:]) == {OK}
 
 
 @mark_known_bug("only the start of a pipeline identifies its forgotten writes")

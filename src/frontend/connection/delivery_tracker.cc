@@ -247,6 +247,12 @@ void DeliveryTracker::UpdateReport(Writer& writer) const {
     report.liveness = unanswered == nullptr ? ClientLiveness::kClosing : ClientLiveness::kHungUp;
   }
 
+  if (report.liveness == ClientLiveness::kOpen && connection.HasAnsweredAllInput() &&
+      !state.has_unread_input && state.pending_bytes == 0 &&
+      ToNs(state.input_idle_time) >= kReadTimeNs &&
+      report.acknowledged_sequence >= writer.last_sequence) {
+    writer.pipelines.RecordIdleClient();
+  }
   if (state.pending_bytes == 0 || state.acknowledged_bytes >= writer.sent_offset) {
     report.acknowledged_sequence =
         state.pending_bytes == 0 ? answered_sequence : writer.sent_sequence;

@@ -1,6 +1,7 @@
 #include "frontend/connection/pipeline_history.h"
 
 #include "base/checksum.h"
+#include "replication/resend/pipeline_table.h"
 
 namespace slotkv::frontend {
 namespace {
@@ -15,13 +16,19 @@ constexpr std::array<Duration, std::tuple_size_v<replication::PipelineReports>> 
 
 void PipelineHistory::Start::AddWrite(uint32_t hash) {
   if (hashed_count == PipelineId::kPrefixWriteCount) return;
-  if (hashed_count++ == 0) id.first_hash = hash;
-  id.prefix_hash = ComputeChecksum(AsBytes(std::array{id.prefix_hash, hash}));
+  if (hashed_count == 0) {
+    id.first_hash = hash;
+  } else {
+    id.prefix_hash |= hash & replication::GetPrefixMask(hashed_count) &
+                      ~replication::GetPrefixMask(hashed_count - 1);
+  }
+  ++hashed_count;
 }
 
 protocol::WritePosition PipelineHistory::AddWrite(const protocol::WriteOrigin& origin,
                                                   std::optional<Duration> pause) {
   const auto hash = static_cast<uint32_t>(ComputeChecksum(AsBytes(origin.fingerprint)));
+  is_idle_ = false;
   connection_start_.AddWrite(hash);
   for (size_t level = 0; level < starts_.size(); ++level) {
     Start& start = starts_[level];
@@ -30,7 +37,8 @@ protocol::WritePosition PipelineHistory::AddWrite(const protocol::WriteOrigin& o
     }
     start.AddWrite(hash);
     // A client that repeats its pipelines would otherwise seem to resend all of its repetitions.
-    if (start.id == starts_.front().id) start = starts_.front();
+    if (start.id == starts_.front().id && start.hashed_count == starts_.front().hashed_count)
+      start = starts_.front();
   }
   const auto describe_start = [](const Start& start) {
     return protocol::WritePosition::Start{start.id, start.index};
@@ -45,6 +53,7 @@ replication::PipelineReports PipelineHistory::BuildReports() const {
   std::ranges::transform(starts_, reports.begin(), [&](const Start& start) {
     return replication::PipelineReport{start.id, start.sequence, write_count_ - start.index};
   });
+  if (is_idle_) reports = {reports.front()};
   return reports;
 }
 

@@ -17,6 +17,8 @@ class PipelineHistory {
                                    std::optional<Duration> pause);
   // Counts commands that were refused before they started, and that a resend may start as writes.
   void SkipCommands(size_t count) { write_count_ += count; }
+  // The client has all replies and sends nothing, so it is not between two pieces of a pipeline.
+  void RecordIdleClient() { is_idle_ = true; }
   replication::PipelineReports BuildReports() const;
 
  private:
@@ -30,6 +32,7 @@ class PipelineHistory {
   };
 
   uint32_t write_count_ = 0;
+  bool is_idle_ = false;  // Until the next write.
   Start connection_start_;
   // The last start after a pause of at least each of kMinPauses.
   std::array<Start, std::tuple_size_v<replication::PipelineReports>> starts_;

@@ -18,6 +18,7 @@ constexpr size_t kMaxLinearStepCount = 4;
 constexpr size_t kMaxBurstCount = 4096;
 constexpr size_t kSweepCountPerStep = 128;
 constexpr Duration kExpirySweepInterval = std::chrono::seconds(10);
+constexpr Duration kMaxResendPause = std::chrono::seconds(10);  // Between two writes of one core.
 // A connection with at most this many records keeps them while busier ones cause memory pressure.
 constexpr uint32_t kProtectedRecordCount = 16;
 // The bits of a summary's fingerprint that hold its age in ms. A summary of a lost connection also
@@ -180,12 +181,16 @@ void OriginTable::ApplyPipelines(OriginConnection& connection, const ConnectionR
   }
   // The reports about an ended connection are all equal, and must not restore a claimed pipeline.
   connection.pipeline_report_time = connection.HasEnded() ? UINT64_MAX : report.report_time;
+  const size_t old_count = pipelines_.GetPipelines(connection.id).size();
   pipelines_.RemovePipelines(connection.id,
                              [](const Pipeline& pipeline) { return !pipeline.resend_index; });
   for (const PipelineReport& pipeline : report.pipelines) {
     pipelines_.AddPipeline(connection.id, {pipeline, now});
   }
-  connection.has_had_pipeline |= !pipelines_.GetPipelines(connection.id).empty();
+  const size_t count = pipelines_.GetPipelines(connection.id).size();
+  connection.has_had_pipeline |= count > 0;
+  // A recovery must not restore those that have ended.
+  connection.is_settlement_unsaved |= count < old_count;
 }
 
 void OriginTable::ExpirePipelines(const OriginConnection& connection, Instant now) {
@@ -198,16 +203,28 @@ void OriginTable::ExpirePipelines(const OriginConnection& connection, Instant no
 std::vector<OriginTable::Match> OriginTable::FindPipelineMatches(
     const WriteOrigin& origin, const protocol::WritePosition& position, Instant now) {
   std::vector<Match> matches;
+  bool has_claim = false;
   pipelines_.VisitMatches(position, [&](uint64_t id, Pipeline& pipeline, uint32_t start_index) {
     OriginConnection& connection = connections_.at(id);
-    if (id == origin.connection_id ? pipeline.resend_index != start_index
-                                   : pipeline.sequence > connection.settled_sequence ||
-                                         connection.liveness == ClientLiveness::kClosed) {
+    const uint32_t offset = position.index - start_index;
+    const bool is_prefix = offset < protocol::PipelineId::kPrefixWriteCount;
+    const bool is_own = id == origin.connection_id;
+    if (has_claim || (is_own ? pipeline.resend_index != start_index
+                             : pipeline.sequence > connection.settled_sequence ||
+                                   connection.liveness == ClientLiveness::kClosed ||
+                                   (is_prefix && pipeline.refused_offsets[offset]))) {
       return;
     }
-    pipeline.time = std::max(pipeline.time, now);  // A resend can outlast the window.
-    matches.push_back(
-        {connection, origin.fingerprint, 0, connection.acknowledged_sequence + 1, Instant::min()});
+    // A resend can outlast the window.
+    if (!is_prefix) {
+      pipeline.time =
+          std::max(pipeline.time, is_own ? now : now - kMinResendWindow + kMaxResendPause);
+    }
+    has_claim = is_own;
+    if (has_claim) matches.clear();  // An equal pipeline is left for its own resend.
+    // The refusal of a write of the prefix gets a record, like that of a remembered write.
+    matches.push_back({connection, origin.fingerprint, is_prefix ? UINT64_MAX : 0,
+                       connection.acknowledged_sequence + 1, Instant::min()});
   });
   return matches;
 }
@@ -220,7 +237,12 @@ void OriginTable::ClaimPipelines(const WriteOrigin& origin, const protocol::Writ
         pipeline.sequence > connection.settled_sequence) {
       return;
     }
-    claims.push_back({{pipeline.id, 0, pipeline.write_count}, now, start_index});
+    if (const uint32_t offset = position.index - start_index;
+        offset < protocol::PipelineId::kPrefixWriteCount) {
+      pipeline.refused_offsets[offset] = true;
+    } else {
+      claims.push_back({{pipeline.id, 0, pipeline.write_count}, now, start_index});
+    }
   });
   for (const Pipeline& claim : claims) {
     pipelines_.RemovePipelines(connection.id,

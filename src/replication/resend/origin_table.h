@@ -67,7 +67,7 @@ class OriginTable {
   struct Match {
     OriginConnection& connection;
     uint64_t fingerprint;
-    uint64_t sequence;  // Zero for a summary or a pipeline.
+    uint64_t sequence;  // Of the record, if the match has one. Zero if a refusal needs none.
     // Lower bounds for the oldest such write whose reply is unacknowledged: its sequence, and when
     // it was added.
     uint64_t unacknowledged_sequence = 0;

@@ -5,7 +5,7 @@
 namespace slotkv::replication {
 namespace {
 
-constexpr uint32_t kMinLongWriteCount = 1024;
+constexpr size_t kEvictionCandidateCount = 4;
 
 }  // namespace
 
@@ -24,11 +24,24 @@ void PipelineTable::AddPipeline(uint64_t connection_id, const Pipeline& pipeline
     merged.time = std::max(merged.time, other.time);
     return true;
   });
-  const bool is_short = merged.write_count < kMinLongWriteCount && !merged.resend_index;
-  if (count_ >= (is_short ? capacity_ / 2 : capacity_)) return;
+  if (count_ >= capacity_ && !EvictShorterPipeline(merged.write_count)) return;
   pipelines_[connection_id].push_back(merged);
   index_.emplace(merged.id.first_hash, connection_id);
   ++count_;
+}
+
+bool PipelineTable::EvictShorterPipeline(uint64_t write_count) {
+  for (size_t count = 0; count < kEvictionCandidateCount; ++count) {
+    auto entry = pipelines_.upper_bound(eviction_cursor_);
+    if (entry == pipelines_.end()) entry = pipelines_.begin();
+    eviction_cursor_ = entry->first;
+    bool has_evicted = false;
+    RemovePipelines(eviction_cursor_, [&](const Pipeline& pipeline) {
+      return pipeline.write_count < write_count && !std::exchange(has_evicted, true);
+    });
+    if (has_evicted) return true;
+  }
+  return false;
 }
 
 void PipelineTable::RemovePipelines(uint64_t connection_id,
@@ -55,9 +68,9 @@ void PipelineTable::VisitMatches(
     for (auto entry = index_.lower_bound({id.first_hash, 0});
          entry != index_.end() && entry->first == id.first_hash; ++entry) {
       for (Pipeline& pipeline : pipelines_.at(entry->second)) {
-        const bool has_equal_start = offset < protocol::PipelineId::kPrefixWriteCount
-                                         ? pipeline.id.first_hash == id.first_hash
-                                         : pipeline.id == id;
+        const bool has_equal_start =
+            pipeline.id.first_hash == id.first_hash &&
+            ((pipeline.id.prefix_hash ^ id.prefix_hash) & GetPrefixMask(offset)) == 0;
         if (has_equal_start && offset < pipeline.write_count) {
           visit(entry->second, pipeline, start_index);
         }

@@ -3,6 +3,8 @@
 #include <absl/container/btree_set.h>
 #include <absl/functional/function_ref.h>
 
+#include <algorithm>
+#include <bitset>
 #include <map>
 #include <span>
 #include <vector>
@@ -10,6 +12,14 @@
 #include "replication/resend/delivery_messages.h"
 
 namespace slotkv::replication {
+
+// Returns the bits of PipelineId::prefix_hash that the writes through `offset` determine. Earlier
+// writes have more, since fewer bits precede them.
+constexpr uint32_t GetPrefixMask(uint32_t offset) {
+  constexpr std::array<uint8_t, protocol::PipelineId::kPrefixWriteCount> kBitCounts = {
+      0, 8, 12, 16, 18, 20, 22, 24, 25, 26, 27, 28, 29, 30, 31, 32};
+  return (uint64_t{1} << kBitCounts[std::min<size_t>(offset, kBitCounts.size() - 1)]) - 1;
+}
 
 // The pipelines that the connections of an OriginTable may have in progress. A client resends a
 // pipeline from its start, so the start and the length stand for any number of its writes.
@@ -19,9 +29,11 @@ class PipelineTable {
     Instant time;  // When its connection was last open, or a write has matched it.
     // Set if it is another connection's pipeline, whose resend begins at this write index.
     std::optional<uint32_t> resend_index;
+    // The writes of the prefix that have had their refusal. They do not identify the pipeline yet.
+    std::bitset<protocol::PipelineId::kPrefixWriteCount> refused_offsets;
   };
 
-  // A pipeline that exceeds `capacity` is dropped, and a short one already at half of it.
+  // Beyond `capacity`, a pipeline replaces a shorter one, or is dropped.
   explicit PipelineTable(size_t capacity) : capacity_(capacity) {}
 
   size_t GetCapacity() const { return capacity_; }
@@ -39,8 +51,12 @@ class PipelineTable {
       absl::FunctionRef<void(uint64_t connection_id, Pipeline&, uint32_t start_index)> visit);
 
  private:
+  // Examines the next few connections. Returns whether it has removed a pipeline.
+  bool EvictShorterPipeline(uint64_t write_count);
+
   size_t capacity_;
   size_t count_ = 0;
+  uint64_t eviction_cursor_ = 0;                          // A connection ID.
   std::map<uint64_t, std::vector<Pipeline>> pipelines_;   // By connection ID.
   absl::btree_set<std::pair<uint32_t, uint64_t>> index_;  // First hashes and connection IDs.
 };

@@ -33,6 +33,8 @@ TEST_F(PipelineHistoryTest, KeepsTheStartsAfterLongerPauses) {
   AddPiece(400, 5ms);
   history_.SkipCommands(1);
   EXPECT_THAT(ListWriteCounts(), ElementsAre(101, 201, 401, 501));
+  history_.RecordIdleClient();
+  EXPECT_THAT(ListWriteCounts(), ElementsAre(101, 0, 0, 0));
   AddPiece(500, Duration::max());
   EXPECT_THAT(ListWriteCounts(), ElementsAre(100, 100, 100, 100));
 }

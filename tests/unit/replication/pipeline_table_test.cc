@@ -55,8 +55,15 @@ TEST_F(ForgottenPipelineTest, MatchesOnlyTheWritesAfterAnEqualStart) {
   EXPECT_EQ(FindMatches(kWriteCount - 1, kId, UINT32_MAX).size(), 1);
   EXPECT_EQ(FindMatches(kWriteCount).size(), 0);
   EXPECT_EQ(FindMatches(0, {1, kId.prefix_hash}).size(), 0);
-  EXPECT_EQ(FindMatches(PipelineId::kPrefixWriteCount - 1, {kId.first_hash, 1}).size(), 1);
-  EXPECT_EQ(FindMatches(PipelineId::kPrefixWriteCount, {kId.first_hash, 1}).size(), 0);
+  EXPECT_EQ(FindMatches(0, {kId.first_hash, 0}).size(), 1);
+  EXPECT_EQ(FindMatches(1, {kId.first_hash, 1}).size(), 0);
+}
+
+TEST_F(ForgottenPipelineTest, EqualFirstWriteIsRefusedOnceAndClaimsNothing) {
+  table_.ClaimPipelines({.connection_id = 3}, {0, {{{{kId.first_hash, 0}, 0}}}},
+                        FindMatches(0).at(0).connection, now_);
+  EXPECT_EQ(FindMatches(0).size(), 0);
+  EXPECT_EQ(FindMatches(1).at(0).connection.id, kFirstConnection);
 }
 
 TEST_F(ForgottenPipelineTest, EndsWithACleanClose) {
@@ -64,13 +71,14 @@ TEST_F(ForgottenPipelineTest, EndsWithACleanClose) {
   EXPECT_EQ(table_.GetUsage(), 0);
 }
 
-TEST_F(ForgottenPipelineTest, LastsForTheWindowAfterItsLastMatch) {
+TEST_F(ForgottenPipelineTest, OutlastsTheWindowOnlyDuringItsResend) {
   ApplyReport(ClientLiveness::kLost, 10);
-  for (int index = 0; index < 3; ++index) {
-    RunFor(kMinResendWindow - 1s);
-    EXPECT_EQ(FindMatches(0).size(), 1);
+  RunFor(kMinResendWindow - 2s);
+  for (int index = 0; index < 100; ++index) {
+    RunFor(1s);
+    EXPECT_EQ(FindMatches(100 + index).size(), 1);
   }
-  RunFor(kMinResendWindow);
+  RunFor(10s);
   EXPECT_EQ(table_.GetUsage(), 0);
 }
 
@@ -91,7 +99,7 @@ TEST_F(ForgottenPipelineTest, CopiesDoNotRenewIt) {
 }
 
 TEST_F(ForgottenPipelineTest, ClaimCoversOneResendAlsoAfterAMove) {
-  table_.ClaimPipelines({.connection_id = 2}, {0, {{{kId, 0}}}}, FindMatches(0).at(0).connection,
+  table_.ClaimPipelines({.connection_id = 2}, {100, {{{kId, 0}}}}, FindMatches(0).at(0).connection,
                         now_);
   EXPECT_EQ(FindMatches(kWriteCount - 1).at(0).connection.id, 2);
   EXPECT_EQ(FindMatches(0, kId, kWriteCount).size(), 0);
@@ -103,7 +111,7 @@ TEST(PipelineTableTest, ShortPipelinesLeaveRoomForLongOnes) {
   PipelineTable table(10);
   for (uint64_t id = 0; id < 100; ++id) table.AddPipeline(id, {{kId, 0, 100}});
   table.AddPipeline(100, {{kId, 0, kWriteCount}});
-  EXPECT_EQ(table.GetCount(), 6);
+  EXPECT_EQ(table.GetCount(), 10);
   EXPECT_EQ(table.GetPipelines(100).size(), 1);
 }
 
