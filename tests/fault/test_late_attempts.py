@@ -262,3 +262,19 @@ def test_condition_behind_unread_replies_is_refused_instead_of_probed(experiment
         assert reader.readline() == REFUSAL
         connection.sendall(b"NG\r\n")
         assert reader.readline() == b"+PONG\r\n"
+
+
+def test_condition_of_a_slow_sender_is_probed_and_its_pipeline_is_remembered(experiment):
+    """It looks like a new pipeline, so the node may close the connection for it."""
+    cluster, key = start_cluster(experiment)
+    earlier_key = b"{%s}earlier" % key
+    pipeline = [(b"SET", earlier_key, b"value"), (b"SET", key, b"value", b"NX")]
+    with cluster.open_socket(RECEIVER) as connection:
+        send_commands(connection, pipeline[0])
+        assert connection.recv(len(OK), socket.MSG_PEEK) == OK  # The silence begins here.
+        time.sleep(0.2)
+        assert run_commands(cluster, OBSERVER, pipeline[1], (b"DEL", key)) == [OK, b":1\r\n"]
+        connection.sendall(encode_command(*pipeline[1]) + b"PI")
+        wait_until(lambda: connection.recv(2 * len(OK), socket.MSG_PEEK) == 2 * OK)
+    assert run_commands(cluster, OBSERVER, (b"DEL", key, earlier_key)) == [b":2\r\n"]
+    assert run_commands(cluster, OBSERVER, *pipeline) == [REFUSAL] * 2

@@ -52,10 +52,9 @@ class Comparison:
         self._cluster = cluster
         self.node = Connection(cluster.open_socket(0))
 
-    def reconnect(self):
-        """Uses another address, so that no write counts as a resend of one before a crash."""
+    def reconnect(self, source_host):
         self.node = Connection(socket.create_connection(
-            ("127.0.0.1", self._cluster.base_port), TIMEOUT_SECONDS, ("127.0.0.2", 0)))
+            ("127.0.0.1", self._cluster.base_port), TIMEOUT_SECONDS, (source_host, 0)))
 
     def select_protocol(self, version):
         for connection in (self.node, self._reference):
@@ -203,7 +202,10 @@ def test_random_pipelines_on_values_that_a_restart_has_left_on_flash(
     cluster.kill_processes(0, 1, 2)
     cluster.run_local("start")
     cluster.wait_until_settled()
-    comparison.reconnect()
+    # The resend guard knows this address's writes from before the crash, but none of these keys.
+    comparison.reconnect("127.0.0.1")
+    compare_random_commands(comparison, [f"{key}new" for key in keys], range(6000, 7000))
+    comparison.reconnect("127.0.0.2")  # No write then counts as a resend.
     comparison.compare_replies([["PEXPIRETIME", key] for key in keys])
     compare_random_commands(comparison, keys, range(3000, 6000))
     assert cluster.connect_to_node(0).info()["flash_reads"] > 0

@@ -97,8 +97,14 @@ def test_connections_of_a_pool_do_not_await_delayed_acknowledgements(small_clust
     """A reply in two segments is acknowledged when it is read, and a single one after 40 ms."""
     with contextlib.ExitStack() as stack:
         pool = [stack.enter_context(small_cluster.open_socket(0)) for _ in range(3)]
-        wait_until(lambda: all([is_reply_acknowledged_at_once(client, *exchange)
-                                for client in 20 * pool for exchange in EXCHANGES]))
+
+        def count_late_acknowledgements(round_count):
+            return sum(not is_reply_acknowledged_at_once(client, *exchange)
+                       for client in round_count * pool for exchange in EXCHANGES)
+
+        # A connection gets two segments only after a write has awaited one of its replies.
+        wait_until(lambda: count_late_acknowledgements(20) == 0)
+        assert count_late_acknowledgements(67) < 40
 
 
 @pytest.mark.parametrize("ending", ["close", "half_close", "quit"])

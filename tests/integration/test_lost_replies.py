@@ -4,6 +4,7 @@ import concurrent.futures
 import contextlib
 import itertools
 import socket
+import struct
 import threading
 import time
 
@@ -171,13 +172,19 @@ def test_commands_behind_a_long_reply_are_refused_while_memory_is_short(cluster)
 def test_idle_connections_do_not_refuse_equal_writes(cluster):
     [key] = start_cluster(cluster)
     refresh = (b"SET", key, b"value", b"EX", b"600")
+    resent_write = (b"SET", b"resent", b"value")
     with contextlib.ExitStack() as stack:
         for _ in range(9):
             assert execute_command(stack.enter_context(cluster.open_socket(LEADER)), *refresh) == OK
+        balancer = stack.enter_context(cluster.open_socket(RECEIVER))
+        balancer.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        assert execute_command(balancer, *resent_write) == OK
+        assert execute_command(balancer, b"DEL", b"resent") == b":1\r\n"
         writer = stack.enter_context(cluster.open_socket(RECEIVER))
         for _ in range(10):  # The period exceeds the guard's timeout of 1.5 s.
             time.sleep(1.6)
             assert execute_command(writer, *refresh) == OK
+    assert execute_once(cluster, *resent_write) == REFUSAL  # It follows an idle connection's reset.
 
 
 def test_conditional_write_before_a_read_is_not_refused(cluster):

@@ -14,3 +14,6 @@ a scan ends a node. That check and the refresh after a `MOVED` probably wait for
 **Test.** `test_glide_keeps_answering_while_it_scans`, which is expected to fail.
 
 **Since 0.4.0.** With [forwarding](../../decisions/frontend/resp-forwarding.md), glide gets no redirect, and the test passes.
+
+**The death of its primary** still causes it. `test_pipelines_keep_their_order_while_slots_move` hung in 4 of 16 runs, before and after the
+fixes of 0.5.0. All 64 tasks were stuck while the nodes were idle. The test now scans through a second client, and 30 of 30 clients survived the kill.
