@@ -5,6 +5,7 @@ import contextlib
 import pytest
 import redis
 
+from harness.known_bugs import expect_known_bug, mark_known_bug
 from harness.programs import KIB, MIB, wait_until
 from harness.wire import encode_command
 
@@ -67,3 +68,21 @@ def test_stalled_writer_gets_every_reply(cluster, observer, stall):
                 assert line.decode() == f"-{REFUSAL}\r\n"
         writer.sendall(b"EXISTS last\r\n")
         assert reader.readline() == b":0\r\n"
+
+
+@mark_known_bug("a stalled writer keeps the memory of its unsent reply for 60 s")
+def test_large_request_is_served_beside_stalled_writers(cluster, observer):
+    observer.set("large", bytes(MIB))
+    with contextlib.ExitStack() as stack:
+        for index in range(40):
+            writer = stack.enter_context(cluster.open_socket())
+            writer.sendall(b"SET %d value\r\n" % index + b"GET large\r\n" * 100)
+        wait_until(lambda: observer.info()["shed_clients"] > 0)
+        client = stack.enter_context(cluster.open_socket())
+        client.settimeout(10)
+        reader = stack.enter_context(client.makefile("rb"))
+        with expect_known_bug(TimeoutError):
+            for _ in range(40):  # The newest request can pass the writers that still wait.
+                client.sendall(b"GET large\r\n")
+                assert reader.readline() == b"$%d\r\n" % MIB
+                reader.read(MIB + 2)

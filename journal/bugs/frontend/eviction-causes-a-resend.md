@@ -43,4 +43,5 @@ A client or a fault can still end such a connection. A pipelining client that re
 resend send the same packets, for any number of writes. To refuse the second's resend and accept the first's new writes, a server needs
 some bits for each write that it has ever answered. With bounded memory it must forget writes, refuse new ones, or stop serving pipelines.
 
-**Later.** That is wrong for a resend [from the start of the pipeline](long-pipeline-is-forgotten.md).
+**Later.** That is wrong for a resend [from the start of the pipeline](long-pipeline-is-forgotten.md). The node still closes no stalled
+writer for 60 s, since a client that has read some replies resends from the middle. `test_large_request_is_served_beside_stalled_writers` is expected to fail.

@@ -19,7 +19,7 @@ get a redirect again, and one timeout took 9 s instead of 3.
 
 **Still open.** A reload of the map between two commands, and a slot that arrives in the middle of a pipeline that was sent at once.
 
-**Test.** `bug_redirect_reorders_writes` is expected to fail.
+**Tests.** `bug_redirect_reorders_writes` and `tests/integration/test_redirect_order.py` are expected to fail.
 
 ## Why the fix was undone
 
@@ -31,3 +31,15 @@ An independent model tester of the fix showed both on the real programs, and 0.4
 | One pipeline of 2,000 keys; later a node is added and gets slots. | `scan_iter()` returns 1,759 keys, without an error. | The switch is permanent, so the client never reloads its map, but `SCAN` still covers one node. |
 
 These need no race, so they are worse than the bug that was fixed. A next attempt should keep redirecting a slot once the connection has had `MOVED` for it, and never switch redis-py, which does not multiplex.
+
+## What the nodes know
+
+No second attempt was built. The three cases differ.
+
+| Case | Evidence |
+|---|---|
+| The scans of two nodes miss a slot. | None. `SCAN 0` at the old leader is the same request whether or not its client has scanned the new one, so only refusing every scan after a move would be safe. |
+| A slot arrives within one connection's pipeline. | The node knows its own redirect, but not where the pipeline ends. The [deleted fences](commands-overtake-a-refused-command.md) closed most of this case. |
+| The `DEL` goes to the new leader while the `SET` is on its way to the old one. | Each write shows which map routed it. The old leader could forward the `SET`, and the new one refuse it if that address has written the key since the move. This needs a record of those keys, and gives errors to two processes of one host with different maps. |
+
+So only the first is impossible. The default topology has none of the three.

@@ -1,0 +1,45 @@
+"""The order of commands, and scans, with resp_topology = "leaders" while a slot moves."""
+
+import socket
+
+import pytest
+import redis.crc
+
+from harness.known_bugs import expect_known_bug, mark_known_bug
+from harness.wire import encode_command
+
+
+@pytest.fixture
+def key(cluster):
+    """A key of node 1."""
+    cluster.create(server_option="resp-topology=leaders")
+    cluster.wait_until_settled()
+    return cluster.list_keys_of_leader(1, 1)[0]
+
+
+def move_key_to_first_node(cluster, key):
+    cluster.run_cli("cluster", "move-slots", "--slots", redis.crc.key_slot(key), "--to", 0)
+    cluster.wait_until_settled()
+
+
+@mark_known_bug("a connection does not remember its redirects")
+def test_command_does_not_overtake_a_redirected_one_of_its_pipeline(cluster, key):
+    with cluster.open_socket(0) as connection, connection.makefile("rb") as reader:
+        connection.sendall(encode_command(b"SET", key, b"value"))
+        assert connection.recv(6, socket.MSG_PEEK) == b"-MOVED"
+        move_key_to_first_node(cluster, key)
+        connection.sendall(encode_command(b"DEL", key))
+        replies = [reader.readline() for _ in range(2)]
+    with expect_known_bug():
+        assert replies[1].startswith(b"-")
+
+
+@mark_known_bug("no cursor spans two nodes")
+def test_scans_of_one_node_after_another_miss_no_moved_slot(cluster, key):
+    assert cluster.connect_to_node(1).set(key, "value")
+    keys = list(cluster.connect_to_node(0).scan_iter())
+    move_key_to_first_node(cluster, key)
+    for node in (1, 2):
+        keys += cluster.connect_to_node(node).scan_iter()
+    with expect_known_bug():
+        assert keys == [key]
