@@ -55,6 +55,16 @@ with the port, so to their clients it is the exit, and ioredis keeps the order t
 The guard now [recognizes the resend](long-pipeline-is-forgotten.md) of a pipeline that outlasts the wait. I kept the wait anyway. It tells the
 client exactly which writes have run, and it also protects a client whose resend does not begin with its pipeline.
 
+**Two bugs of that fix.**
+
+| Found by | Result | Cause | Fix |
+|---|---|---|---|
+| An independent model tester of the fix | Another redis-py client got errors for 42 s instead of hanging. The first script measured only latency, and passed. | The long pipeline used up the memory, so the node gave up finding the end of *every* redis-py pipeline. | It gives up only on a connection that holds or has more input. |
+| The simulator | A new connection's `READONLY` was refused. | The poll now went on after the wait had ended, and took a new connection for a pipeline that was 3 s late. | Such a connection has no pipeline. |
+
+**Still open.** A redis-py client whose own pipeline is refused, and which goes on sending without a pause of 200 ms, looks like one slow
+pipeline. It gets errors until the 45 s have passed.
+
 **Cost.** A stopping node accepts no new client, native ones included, from 1 s into such a wait.
 
 **Tests.** `StopTest`.

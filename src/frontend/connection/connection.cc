@@ -99,6 +99,8 @@ void Connection::DetectClientTimeout() {
 
 bool Connection::DrainPipeline(Duration drain_time) {
   if (IsClosed() || state_ == State::kMoving) return true;
+  // A connection without RESP commands, or one that is newer than the wait, has no pipeline.
+  is_drained_ |= !is_resp_ || core_.HasDrainedPipelines();
   if (!is_drained_ && !shedder_.IsPermanent() && IsOpen()) {
     progress_time_ = drain_time;
     FindPipelineEnd(drain_time);
@@ -160,7 +162,8 @@ void Connection::UpdateBuffering(Duration drain_time) {
                            : bytes < buffered_bytes_ + kMinBufferingBytes);
   if (buffering_ == Buffering::kNotStarted) {
     buffering_ = Buffering::kActive;
-  } else if (!flow_.GetSemaphore().CanAcquire(0, MemoryPriority::kLow)) {
+  } else if ((state.has_unread_input || bytes >= kMinBufferingBytes) &&
+             !flow_.GetSemaphore().CanAcquire(0, MemoryPriority::kLow)) {
     buffering_ = Buffering::kAbandoned;
   } else if (has_input_ended && (GetStall() == Stall::kBuffering || is_awaiting_input_)) {
     buffering_ = Buffering::kComplete;

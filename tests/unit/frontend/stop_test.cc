@@ -64,5 +64,35 @@ TEST_F(StopTest, OtherRespClientsNeedNotAwaitThePipeline) {
   EXPECT_FALSE(has_stopped_ || loader_->IsClosed() || native_client.IsClosed());
 }
 
+TEST_F(StopTest, PipelineThatExhaustsTheMemoryCausesNoErrorForAnotherRedisPyClient) {
+  TestClient& writer = Connect();
+  EXPECT_EQ(writer.Execute({"CLIENT", "SETINFO", "LIB-NAME", "redis-py"}), "+OK\r\n");
+  EXPECT_EQ(writer.Execute({"SET", "b", "1"}), "+OK\r\n");
+  StopDuringPipeline();
+  const std::string piece = EncodeCommand({"SET", "a", std::string(100 * kKiB, 'v')});
+  bool is_awaiting_reply = false;
+  for (int step = 0; step < 400 && !writer.IsClosed(); ++step) {
+    if (!std::exchange(is_awaiting_reply, true)) writer.Send("SET b 2\r\n");
+    if (loader_->GetStream().GetOutputBytes() == 0) loader_->Send(piece + piece + piece);
+    world_.RunFor(10ms);
+    if (!writer.HasInput()) continue;
+    ASSERT_EQ(writer.ReadReply(), "+OK\r\n");
+    is_awaiting_reply = false;
+  }
+  EXPECT_TRUE(writer.IsClosed());
+  EXPECT_FALSE(has_stopped_);
+}
+
+TEST_F(StopTest, NewConnectionIsServedWhileOnlyAWriteDelaysTheStop) {
+  GetNode().are_writes_paused = true;
+  Connect().Send("SET b 1\r\n");
+  world_.RunFor(10ms);
+  GetNode().GetFrontend().StopWrites([] {});
+  world_.RunFor(3200ms);
+  TestClient& client = Connect();
+  world_.RunFor(10ms);
+  EXPECT_EQ(client.Execute({"READONLY"}), "+OK\r\n");
+}
+
 }  // namespace
 }  // namespace slotkv::frontend
