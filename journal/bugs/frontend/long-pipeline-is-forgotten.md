@@ -34,7 +34,7 @@ pipeline than it pauses within it. The offset from the start of the connection c
 **Cost.** 40 bytes per forwarded write and 96 per report, a new kind of origin in the log, and up to 1/16 of the guard. A bulk load that is
 killed and repeated within 60 s gets `UNKNOWNOUTCOME` once for the writes of its first run, unless they would change nothing.
 
-**Four bugs of the first version.** An independent model tester of the fix found them within minutes.
+**Five bugs of the first version.** An independent model tester of the fix found them within minutes.
 
 | Trigger | Result | Fix |
 |---|---|---|
@@ -42,12 +42,14 @@ killed and repeated within 60 s gets `UNKNOWNOUTCOME` once for the writes of its
 | Many pipelines share their first write. | Each one's first 16 writes awaited reports, 16 to 50 times slower, and were refused after a restart. | Each of the first 16 writes has its own bits of the hash, so a match ends where the pipelines differ. |
 | 200 idle connections have sent pipelines. | The table was full, and dropped the new one. | A longer pipeline replaces a shorter one. |
 | A node stops beside an idle client, whose job then runs again. | All of the job's pipelines counted as one that was lost. | After 1 s without input and with all replies acknowledged, only the last one counts. |
+| A replica restarts during the resend. | It applied its share twice. | Claims are logged, and a report no longer resets a recovered pipeline to "nothing forgotten". Both were found by reading, and fixed together. |
 
 **Still open.** A resend that begins in the middle, or is spread over several connections, of writes that the guard has forgotten. For that
 the earlier argument holds: the client may have read any number of replies, so every one of the writes can be the first that it resends, and no
 bounded table tells them all from new writes. ioredis resends like this, but it reads replies as they arrive, so its event loop must have
 stalled in the middle. A slow sender is also missed if it fails during a pause of over 1 s, or if a pause within its pipeline is longer than
-the one before it and the previous pipeline had 512 bytes or more. A core keeps one pipeline per 32 writes of its capacity.
+the one before it and the previous pipeline had 512 bytes or more. The same tester showed that with pauses of 30 ms
+(`bug_second_slow_pipeline_is_forgotten`). Keeping all of redis-py's writes while the guard has room would narrow it, and was not tried. A core keeps one pipeline per 32 writes of its capacity.
 
 **Tests.** `tests/integration/test_long_pipelines.py`, whose `test_resend_from_the_middle_revives_no_key` is expected to fail;
 `ForgottenPipelineTest`, `PipelineHistoryTest` and `BurstsOfOtherConnectionsDoNotDisplaceAShortPipeline`.

@@ -182,9 +182,16 @@ void OriginTable::ApplyPipelines(OriginConnection& connection, const ConnectionR
   // The reports about an ended connection are all equal, and must not restore a claimed pipeline.
   connection.pipeline_report_time = connection.HasEnded() ? UINT64_MAX : report.report_time;
   const size_t old_count = pipelines_.GetPipelines(connection.id).size();
-  pipelines_.RemovePipelines(connection.id,
-                             [](const Pipeline& pipeline) { return !pipeline.resend_index; });
-  for (const PipelineReport& pipeline : report.pipelines) {
+  PipelineReports reported_pipelines = report.pipelines;
+  pipelines_.RemovePipelines(connection.id, [&](const Pipeline& pipeline) {
+    if (pipeline.resend_index) return false;
+    // One from a log or a copy stays partly settled, which `settled_sequence` does not show.
+    for (PipelineReport& reported : reported_pipelines) {
+      if (pipeline.sequence == 0 && reported.id == pipeline.id) reported.sequence = 0;
+    }
+    return true;
+  });
+  for (const PipelineReport& pipeline : reported_pipelines) {
     pipelines_.AddPipeline(connection.id, {pipeline, now});
   }
   const size_t count = pipelines_.GetPipelines(connection.id).size();
@@ -248,7 +255,9 @@ void OriginTable::ClaimPipelines(const WriteOrigin& origin, const protocol::Writ
     pipelines_.RemovePipelines(connection.id,
                                [&](const Pipeline& pipeline) { return pipeline.id == claim.id; });
     pipelines_.AddPipeline(origin.connection_id, claim);
-    GetConnection(origin).write_time = now;
+    OriginConnection& claimant = GetConnection(origin);
+    claimant.write_time = now;
+    claimant.has_had_pipeline = claimant.is_settlement_unsaved = true;
   }
 }
 

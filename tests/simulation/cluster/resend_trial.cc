@@ -61,7 +61,8 @@ class ResendTrial {
       WaitUntil([&] { return writer.HasEnded() || writer.SendCommands(); }, "room in the socket");
     }
     WaitUntil([&] { return writer.HasEnded() || writer.ReceiveReplies(); }, "every reply");
-    pipeline_.erase(pipeline_.begin());  // The guard would recognize a resend from the start.
+    // Only a resend from the start is recognized once the guard has forgotten its writes.
+    if (random_.DrawBool(0.5)) pipeline_.erase(pipeline_.begin());
     if (writer.HasEnded()) Resend();
     CheckThatKeysAreAbsent();
   }

@@ -95,7 +95,11 @@ TEST_F(ForwardingSlowLogTest, ListsTheCommandsThatHaveAwaitedTheirLeader) {
     world_.RunFor(50ms);
     peer_process_->Resume();
     client.ReadReply();
-    EXPECT_THAT(client.Execute({"SLOWLOG", "GET"}), HasSubstr("cause: forwarding")) << command;
+    // The duration is in us, and precedes the command and its first key.
+    EXPECT_THAT(
+        client.Execute({"SLOWLOG", "GET"}),
+        testing::ContainsRegex(":[45][0-9]{4}\r\n.*[SG]ET\r\n.1\r\na\r\n.*cause: forwarding"))
+        << command;
   }
 }
 

@@ -90,6 +90,21 @@ TEST_F(ForgottenPipelineTest, RecoveryKeepsOnlyTheLastPipeline) {
   EXPECT_EQ(FindMatches(kWriteCount, {9, 9}).size(), 0);
 }
 
+TEST_F(ForgottenPipelineTest, ReportAfterARecoveryKeepsIt) {
+  Recover(log_);
+  const ConnectionReport report{{kFirstConnection, ClientLiveness::kLost},
+                                {{{kId, 10, kWriteCount}}}};
+  table_.ApplyPipelines(table_.GetConnections().at(kFirstConnection), report, now_);
+  EXPECT_EQ(FindMatches(100).size(), 1);
+}
+
+TEST_F(ForgottenPipelineTest, ClaimSurvivesARecovery) {
+  table_.ClaimPipelines({.connection_id = 2}, {100, {{{kId, 0}}}}, FindMatches(0).at(0).connection,
+                        now_);
+  Recover(table_.FinishInterval(now_));
+  EXPECT_EQ(FindMatches(101).size(), 1);
+}
+
 TEST_F(ForgottenPipelineTest, CopiesDoNotRenewIt) {
   RunFor(kMinResendWindow / 2);
   Recover(table_.CarryOrigins([](SlotId) { return true; }, 1, 2, 4 * kKiB, now_));
