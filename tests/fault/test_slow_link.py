@@ -60,8 +60,8 @@ def test_restart_on_a_slow_link_only_delays_calls(partitionable_experiment):
     experiment = partitionable_experiment
     experiment.start_cluster(3, cores=1)
     experiment.load_rows(key_count=20_000, rate=1_000, lookups_per_update=0.1)
-    limit_peer_ports(experiment, 2_000_000)
     experiment.start_load()
+    limit_peer_ports(experiment, 2_000_000)
     # The test itself checks for failed calls, after the answers and the replicas.
     experiment.start_phase("restart", is_outage=True)
     experiment.cluster.kill_processes(experiment.choose_victim(0))
