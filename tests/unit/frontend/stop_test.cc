@@ -73,7 +73,7 @@ TEST_F(StopTest, PipelineThatExhaustsTheMemoryCausesNoErrorForAnotherRedisPyClie
   bool is_awaiting_reply = false;
   for (int step = 0; step < 400 && !writer.IsClosed(); ++step) {
     if (!std::exchange(is_awaiting_reply, true)) writer.Send("SET b 2\r\n");
-    if (loader_->GetStream().GetOutputBytes() == 0) loader_->Send(piece + piece + piece);
+    if (loader_->GetStream().GetOutputBytes() == 0) loader_->Send(RepeatString(piece, 3));
     world_.RunFor(10ms);
     if (!writer.HasInput()) continue;
     ASSERT_EQ(writer.ReadReply(), "+OK\r\n");
