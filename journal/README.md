@@ -225,13 +225,14 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 ### bugs/backups
 
 - [The catalog's file had no reserved space after a copy or an upgrade](bugs/backups/catalog-lacks-reserved-space.md)
-- [Open: a cluster that starts from a cold copy reuses table IDs](bugs/backups/cold-copy-reuses-table-ids.md)
+- [A cluster that started from a cold copy reused table IDs](bugs/backups/cold-copy-reuses-table-ids.md)
+- [One client's continuous cuts starved all others](bugs/backups/continuous-cuts-starve-others.md)
 - [A stored cursor continued on another version of its table](bugs/backups/cursor-crosses-versions.md)
 - [`dump` and `export` deleted files that had the names of their temporary files](bugs/backups/dump-deletes-foreign-files.md)
 - [A dump reported a timeout that had not expired](bugs/backups/dump-fails-before-timeout.md)
 - [A dump included a half-imported version, which the restored cluster published](bugs/backups/dump-includes-unfinished-import.md)
 - [A dump silently omitted clients' keys that resembled internal ones](bugs/backups/dump-omits-keys-with-internal-prefix.md)
-- [A dump still does not finish beside 32,000 updates per second and lookups from flash](bugs/backups/dump-under-load-attempt.md)
+- [A dump did not finish beside 32,000 updates per second and lookups from flash](bugs/backups/dump-under-load.md)
 - [`force-recover` did not recover a lost catalog unless a slot was lost too](bugs/backups/force-recover-ignores-lost-catalog.md)
 - [`force-recover` took dead nodes for sources](bugs/backups/force-recover-relies-on-dead-nodes.md)
 - [`force-recover` adopted another cluster's catalog](bugs/backups/forced-recovery-adopts-foreign-catalog.md)
@@ -249,17 +250,20 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 
 ### bugs/client
 
-- [Open: `put` refuses arrays as values](bugs/client/arrays-are-not-bytes-like.md)
+- [`put` refused arrays as values](bugs/client/arrays-are-not-bytes-like.md)
 - [`AsyncClient.get_with_expiry` outlasted its timeout](bugs/client/async-expiry-read-ignores-timeout.md)
 - [An asynchronous call read a reused key buffer](bugs/client/async-key-not-copied.md)
 - [`AsyncClient.publish()` published another version than it was given](bugs/client/async-publish-reads-its-list-late.md)
 - [An asynchronous scan read its options after the call had returned](bugs/client/async-scan-keeps-options-pointer.md)
 - [A failed `backward()` left the other tables' updates in flight](bugs/client/backward-abandons-other-updates.md)
+- [An `S16` array of keys lost its trailing zero bytes](bugs/client/byte-string-array-drops-zero-bytes.md)
 - [A client read from and wrote to another cluster](bugs/client/client-follows-other-cluster.md)
 - [A native client could not find a provisional leader](bugs/client/client-misses-provisional-leader.md)
 - [A new routing table crashed a call that awaited a witness](bugs/client/clock-check-after-new-routes.md)
 - [A forked or pickled Python client needed its seed node](bugs/client/copies-need-the-seed.md)
 - [Concurrent `get_with_expiry()` calls exceeded the client's timeout tenfold](bugs/client/default-timeout-excludes-thread-wait.md)
+- [`read_changes` took minutes to report an expired cursor](bugs/client/expired-cursor-reported-late.md)
+- [A Python scan ended silently after a timeout](bugs/client/failed-iterator-ends-silently.md)
 - [The Feast store could not use TLS](bugs/client/feast-cannot-use-tls.md)
 - [One null creation time failed a Feast materialization](bugs/client/feast-null-creation-time.md)
 - [A follower that refused the password failed a get](bugs/client/follower-refusal-fails-get.md)
@@ -270,6 +274,7 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [An interrupt left asynchronous calls pending for ever](bugs/client/interrupt-loses-futures.md)
 - [A Python call that had to connect ignored its timeout](bugs/client/lazy-connect-ignores-timeout.md)
 - [Lists of rows were cast and rounded](bugs/client/list-rows-cast.md)
+- [`make_fx` recorded the rows of `EmbeddingBag` as constants](bugs/client/make-fx-records-rows.md)
 - [A repeated `WriteId` applied again if its batch had repeated the key](bugs/client/merged-item-loses-its-write-id.md)
 - [A NumPy time to live wrapped around](bugs/client/numpy-ttl-wraps.md)
 - [Busy trainers got unknown outcomes without a fault](bugs/client/paused-writer-reconnects.md)
@@ -279,6 +284,7 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [Python's first call failed with a NumPy timeout, or at exit](bugs/client/python-first-call-fails.md)
 - [Python read a reused buffer too late, and lost masks](bugs/client/python-reads-arguments-late.md)
 - [Python raised IndexError and OverflowError](bugs/client/python-wrong-exceptions.md)
+- [A client with short, rare calls ignored the maps after a rollback](bugs/client/rare-calls-ignore-rolled-back-map.md)
 - [Activation checkpointing and tracing gave `EmbeddingBag` the wrong rows](bugs/client/recomputation-reads-updated-rows.md)
 - [An asynchronous update that raised ValueError leaked its arrays](bugs/client/refused-async-update-leaks.md)
 - [A repeated write reported "no effect" although it was applied](bugs/client/repeated-write-reports-no-effect.md)
@@ -286,6 +292,7 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [The oldest call queued last after each change of leader](bugs/client/rerouted-call-queues-last.md)
 - [Retries filled a slow link, and a failover made no progress](bugs/client/retries-fill-slow-link.md)
 - [A scan of large values never advanced](bugs/client/scan-discards-late-pages.md)
+- [A scan once repeated 11,937 keys without a fault](bugs/client/scan-repeats-keys-without-a-fault.md)
 - [A seed name was tried only at its first address](bugs/client/seed-name-one-address.md)
 - [Gets with a short timeout never used leaderless reads](bugs/client/short-timeouts-never-bypass.md)
 - [A silent node slowed the gets for healthy nodes](bugs/client/silent-node-slows-other-gets.md)
@@ -312,12 +319,13 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [Keys expired early after a pause during an upgrade (open)](bugs/clocks/expiry-during-an-upgrade.md)
 - [The first sample after a pause verified a wrong clock](bugs/clocks/first-sample-verifies-wrong-clock.md)
 - [A follower's PTTL was low by a round trip](bugs/clocks/follower-ttl-is-low.md)
+- [Open: what stopped and wrong clocks still break](bugs/clocks/limits-of-clocks.md)
 - [The reboot of one replica delayed expiry by its downtime](bugs/clocks/one-reboot-delays-expiry.md)
 - [Replicas that paused together confirmed each other's clocks](bugs/clocks/paused-replicas-confirm-each-other.md)
 - [`TTL`, scans and followers missed a pause of the leader](bugs/clocks/reads-miss-a-pause.md)
 - [One rebooted leader delayed expiry](bugs/clocks/rebooted-leader-delays-expiry.md)
 - [One request's timestamp made other clients' writes fail](bugs/clocks/request-timestamp-poisons-partition.md)
-- [A client's request timestamps can stay wrong (open)](bugs/clocks/request-timestamps-drift.md)
+- [A client's request timestamps could stay wrong](bugs/clocks/request-timestamps-drift.md)
 - [A scan did not advance among many expired keys](bugs/clocks/scan-stalls-on-expired-keys.md)
 - [The expiry sweeper appended to slots without a quorum](bugs/clocks/sweeper-appends-without-a-quorum.md)
 - [During an upgrade, a node that awaited clock votes trusted its wrong clock](bugs/clocks/upgrade-trusts-clock-that-awaits-votes.md)
@@ -336,18 +344,26 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [A copy that saturated a link got a node marked down](bugs/control/copy-drops-heartbeats.md)
 - [A node in a crash loop was never replaced](bugs/control/crash-loop-prevents-repair.md)
 - [Two damaged replicas stayed unavailable beside an empty node](bugs/control/damaged-pair-awaits-an-empty-node.md)
+- [A dead member of etcd, or its expiring certificate, raised no warning](bugs/control/dead-etcd-member-is-silent.md)
 - [A controller that heard none of its peers kept its role](bugs/control/disconnected-controller-keeps-its-role.md)
 - [`rebalance --cancel` did not end a drain that had not fitted](bugs/control/failed-drain-cannot-be-cancelled.md)
 - [Voters that were cut off or paused kept writing after `force-recover`](bugs/control/force-recover-beside-running-voters.md)
 - [`force-recover` emptied slots silently, and ignored intact replicas](bugs/control/force-recover-empties-slots.md)
 - [`force-recover` refused although two nodes were up](bugs/control/force-recover-ignores-draining-node.md)
+- [The cluster stalled again after a forced recovery](bugs/control/forced-quorum-regains-dead-nodes.md)
+- [A forced restore rolled back the maps of running nodes](bugs/control/forced-restore-skips-running-nodes.md)
 - [Two voters could not commit over a link that dropped large packets](bugs/control/large-packet-loss-stops-two-voters.md)
+- [The loss of one of three racks stopped every failover](bugs/control/large-rack-takes-the-quorum.md)
 - [Tables did not open after etcd and the controller had failed together](bugs/control/last-map-of-a-failed-controller.md)
 - [A second failure stopped slots for the whole repair delay](bugs/control/last-voter-awaits-repair-delay.md)
 - [Slots with one live voter raised no critical alert](bugs/control/last-voter-counts-as-reconfiguring.md)
 - [A learner's failed link got a healthy voter marked down](bugs/control/learner-link-evicts-voter.md)
+- [After 256 unconfirmed maps, a returning node took etcd for rolled back](bugs/control/long-lineage-fences-intact-etcd.md)
 - [The recovery from a mistaken `cluster init` never worked](bugs/control/mistaken-init-blocks-restore.md)
+- [`move-slots` returned while a node named the old leader](bugs/control/move-returns-before-nodes-apply-it.md)
+- [Nodes on new addresses waited for each other](bugs/control/moved-nodes-wait-for-each-other.md)
 - [Voters that got none of each other's writes counted as healthy](bugs/control/mutually-trailing-voters-count-as-healthy.md)
+- [A new cluster of three waited for a node that had registered and died](bugs/control/new-cluster-awaits-dead-node.md)
 - [Empty new nodes marked every data node down](bugs/control/new-nodes-depose-data-nodes.md)
 - [The first node of a new rack received every slot](bugs/control/new-rack-takes-every-slot.md)
 - [Nodes connected to themselves after a failover](bugs/control/node-dials-itself.md)
@@ -355,15 +371,18 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [Two overlapping drains put two voters in one rack](bugs/control/overlapping-drains-share-rack.md)
 - [A node exited with a false "another process registered"](bugs/control/registration-lost-in-a-rollback.md)
 - [The rejoin delay of a flapping node kept slots stopped](bugs/control/rejoin-delay-keeps-slots-stopped.md)
-- [Open: a removed node's directory rejoins under a reused ID](bugs/control/removed-directory-displaces-new-node.md)
+- [A removed node's directory rejoined under a reused ID](bugs/control/removed-directory-displaces-new-node.md)
 - [Nodes never learned of a replaced etcd member](bugs/control/replaced-etcd-members-are-unknown.md)
 - [A replacement machine waited for nodes that could not mark its predecessor down](bugs/control/replacement-awaits-spare-nodes.md)
 - [A node that died while etcd was paused did not rejoin](bugs/control/restart-after-an-etcd-pause.md)
 - [`restore-metadata` counted empty nodes and old lists as witnesses](bugs/control/restore-counts-false-witnesses.md)
 - [`restore-metadata` brought a removed node back](bugs/control/restore-revives-removed-node.md)
+- [A restarted voter waited for the catch-up of its substitute](bugs/control/returned-voter-waits-for-learner.md)
 - [A returning node suspended its peer, in a cycle](bugs/control/returning-node-suspends-its-peer.md)
 - [One machine with etcd and a leader came back old, and a put was lost](bugs/control/rollback-to-before-an-activation.md)
 - [A quorum set that had shrunk tolerated too few old disks](bugs/control/shrunk-quorum-set-rolls-back.md)
+- [A slow node kept or regained its votes](bugs/control/slow-node-keeps-or-regains-its-votes.md)
+- [One node's short stalls kept a healthy node down](bugs/control/stalling-peer-blocks-rejoin.md)
 - [A target that the map's nodes lack aborted the controller](bugs/control/target-without-a-node-aborts-controller.md)
 - [A leader with an unreadable disk was asked to lead again](bugs/control/unreadable-leader-is-asked-to-lead.md)
 - [One unreadable sector in `slot_maps` stopped every start](bugs/control/unreadable-slot-map.md)
@@ -386,6 +405,7 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [Open: after a crash, ioredis runs a `SET` after the later `DEL`](bugs/frontend/ioredis-reorders-after-a-crash.md)
 - [A replaced leader answered TRYAGAIN without end](bugs/frontend/isolated-leader-never-redirects.md)
 - [Forwarded commands on large values failed, and made others fail](bugs/frontend/large-values-fence-a-shared-link.md)
+- [The resend of a long pipeline was applied twice](bugs/frontend/long-pipeline-is-forgotten.md)
 - [A long pipeline made its own writes suspect](bugs/frontend/long-pipeline-suspects-itself.md)
 - [A pipeline behind a long `MGET` reply hung, and was then resent](bugs/frontend/long-reply-blocks-shedding.md)
 - [A maximal MGET exceeds the memory of a small node](bugs/frontend/maximal-mget-exceeds-small-nodes.md)
@@ -400,11 +420,13 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [The holds of a pipeline added up, and refused healthy slots](bugs/frontend/pipeline-holds-add-up.md)
 - [Pipelined GETs returned an older value after a newer one](bugs/frontend/pipelined-gets-go-backwards.md)
 - [Behind a proxy, a resent `GETDEL` lost its value](bugs/frontend/proxy-hides-a-client-timeout.md)
+- [A publication closed the connection of a `GETROWS`](bugs/frontend/publication-closes-getrows.md)
 - [QUIT dropped the replies that a client read slowly](bugs/frontend/quit-drops-slowly-read-replies.md)
 - [Open: with redirects, a `DEL` overtakes the `SET` before it](bugs/frontend/redirect-reorders-asynchronous-writes.md)
 - [Two kinds of redis-py cluster client never failed over](bugs/frontend/redis-py-cannot-leave-its-primary.md)
 - [redis-py 4.3 keeps failing after one failover (open)](bugs/frontend/redis-py-keeps-a-foreign-connection.md)
 - [A rejected connection had the ID of an accepted one](bugs/frontend/rejected-connection-shares-an-id.md)
+- [Open: four resends that look like new writes](bugs/frontend/resends-that-look-new.md)
 - [RESP SCAN ended normally without the keys of a slot that had moved](bugs/frontend/resp-scan-misses-a-moved-slot.md)
 - [Repeated restarts refused all RESP writes for 60 s](bugs/frontend/restarts-summarize-every-write.md)
 - [The values that writes return were outside the memory budget](bugs/frontend/returned-values-exceed-memory.md)
@@ -412,6 +434,7 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [With redirects, a scan missed the slots that moved](bugs/frontend/scan-of-leaders-misses-a-moved-slot.md)
 - [Many scanning connections starved other clients](bugs/frontend/scans-starve-other-requests.md)
 - [Slow HTTP clients kept health checks from being answered](bugs/frontend/slow-http-clients-block-health-checks.md)
+- [`SLOWLOG` omitted forwarded commands](bugs/frontend/slowlog-omits-forwarded-commands.md)
 - [The smallest nodes accepted 736 clients instead of 4,096](bugs/frontend/smallest-node-accepts-too-few-clients.md)
 - [A client with an old map scanned only two of three nodes](bugs/frontend/stale-client-scans-too-few-nodes.md)
 - [An idle connection made an equal write fail at once](bugs/frontend/stale-wait-refuses-a-write.md)
@@ -423,10 +446,12 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [After `QUIT` over TLS, the next equal write was refused](bugs/frontend/tls-alert-causes-a-reset.md)
 - [A node's topology contradicted its own redirect](bugs/frontend/topology-contradicts-a-redirect.md)
 - [Requests for an unavailable slot stalled other clients](bugs/frontend/unavailable-slot-stalls-other-clients.md)
+- [Writes behind an unread reply stalled, and were refused](bugs/frontend/unread-reply-stalls-writes.md)
 
 ### bugs/replication
 
 - [A conditional write took effect and was reported as failed](bugs/replication/applied-condition-reported-as-failed.md)
+- [The move of a large, busy slot delayed its updates by over 10 s](bugs/replication/busy-slot-move-delays-updates.md)
 - [A cold start waited for a replay to a voter with an empty disk](bugs/replication/cold-start-awaits-empty-voter.md)
 - [After a power loss, a slot waits for its third replica](bugs/replication/cold-start-needs-three-replicas.md)
 - [Copies renewed a summary of the resend guard](bugs/replication/copies-renewed-a-resend-summary.md)
@@ -435,6 +460,7 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [An outage of etcd stopped the slots that were reconfiguring](bugs/replication/etcd-outage-during-reconfiguration.md)
 - [A quick restart disabled leaderless reads for that node's next failure](bugs/replication/fast-restart-disables-leaderless-reads.md)
 - [A first attempt took effect after its retry had been rejected](bugs/replication/first-attempt-outlives-rejected-retry.md)
+- [A get that started 0.2 s after a crash waited for the failover](bugs/replication/first-get-after-a-crash-waits.md)
 - [Deletes failed on a disk that filled while etcd was down](bugs/replication/full-disk-without-etcd-blocks-deletes.md)
 - [A put that only the leader's index could take blocked the deletes behind it](bugs/replication/full-follower-blocks-deletes.md)
 - [A full voter waited for a confirmation that 0.2.0 never sends](bugs/replication/full-voter-awaits-old-release.md)
@@ -454,6 +480,7 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [A resumed import or restore reverted newer writes](bugs/replication/resumed-write-reverts-newer-writes.md)
 - [The retries of one slot took quadratic time](bugs/replication/retries-take-quadratic-time.md)
 - [A reused epoch can leave a conflicting entry](bugs/replication/reused-epoch-leaves-conflicting-entry.md)
+- [A rebuild starved beside queued lookups](bugs/replication/slow-rebuild.md)
 - [A small node exceeds its memory while a peer rejoins](bugs/replication/small-node-exceeds-memory-in-a-rejoin.md)
 - [Five delays that had no explanation](bugs/replication/unexplained-delays.md)
 - [Leads that are not yet bugs](bugs/replication/untested-leads.md)
@@ -467,17 +494,20 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [A team's dump failed with "Permission denied" when its table's old version was dropped](bugs/security/dump-is-denied-after-version-drop.md)
 - [The expiry of a CA raised no alert](bugs/security/expired-issuer-raises-no-alert.md)
 - [One credential's request timestamps made another team's writes time out](bugs/security/future-timestamps-block-writers.md)
+- [A team could end an admin's restore of many tables](bugs/security/guessed-input-id-ends-restore.md)
 - [A named credential could not run `slotkv import` into its own existing table](bugs/security/import-into-own-table-is-denied.md)
 - [One credential's jobs blocked every import and restore for good](bugs/security/jobs-without-tables-block-imports.md)
 - [`write_keys = ["*"]` could not reach keys that resemble a row key](bugs/security/key-pattern-misses-binary-keys.md)
 - [One --server-option removed all earlier ones](bugs/security/local-start-drops-server-options.md)
 - [A deeply nested admin request crashed the node](bugs/security/nested-json-crashes-node.md)
 - [`open_tables()` told a credential whether another team's table exists](bugs/security/open-tables-reveals-names.md)
+- [Open: an outdated node lets a key pattern reach the rows of a new table](bugs/security/outdated-node-authorizes-row-keys.md)
 - [With `cpus` set, every reload failed](bugs/security/reload-fails-with-cpus.md)
 - [Removing a password stalled every writer of a core for 5 s](bugs/security/removed-password-stalls-writers.md)
 - [A password rotation made a node ignore a busy client for 2 s](bugs/security/revoked-client-is-ignored.md)
 - [The runbook left etcd open, and made every client an administrator](bugs/security/runbook-leaves-etcd-open.md)
 - [Stalled TLS handshakes kept new clients out](bugs/security/stalled-tls-handshakes-lock-clients-out.md)
+- [A reload of a truncated configuration file removed the passwords](bugs/security/truncated-configuration-removes-passwords.md)
 
 ### bugs/storage
 
@@ -492,14 +522,17 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [Puts got OOM at 58% of the index after keys had lost their expiry times](bugs/storage/expiry-slabs-stay-unused.md)
 - [A nearly empty partition stayed full for good](bugs/storage/flush-of-deferred-origins-never-ends.md)
 - [The repair of corrupt footers took over a minute on a partition that was 78% full](bugs/storage/footer-repair-drops-one-slot-at-a-time.md)
+- [An empty node could not replace a full one with equal settings](bugs/storage/full-node-cannot-be-replaced.md)
 - [One large write on a nearly full disk blocked the deletes that would have made room](bugs/storage/large-entries-on-a-full-disk.md)
 - [A maximal MSET timed out while the cache handed memory to the index](bugs/storage/large-mset-waits-for-the-cache.md)
+- [A node with a full index does not start after `disk` is raised past 64 GiB per partition](bugs/storage/larger-disk-overflows-index.md)
 - [Damage that no scrub looked at discarded the partition at the next restart](bugs/storage/latent-damage-in-the-replay-window.md)
 - [Commit marks used up the last space of a full partition](bugs/storage/marks-exhaust-the-log.md)
 - [Recovery overwrote a partition file that it could not explain](bugs/storage/recovery-overwrites-an-unknown-file.md)
 - [One refused MSET kept a node suspended](bugs/storage/refused-mset-leaves-the-index-full.md)
 - [A node could not restart with the keys that it had just held](bugs/storage/restart-overflows-the-index.md)
 - [A partition that recovery set aside raised no alert](bugs/storage/set-aside-partition-raises-no-alert.md)
+- [A scrub took over twice its period](bugs/storage/slow-scrub.md)
 - [Bytes of an earlier write passed their checksums](bugs/storage/stale-pages-and-batches.md)
 - [A start hung on another program's lock in the data directory](bugs/storage/start-hangs-on-foreign-lock.md)
 - [A node could not start on a full file system, or with one unreadable sector](bugs/storage/start-without-space-or-with-a-bad-sector.md)
@@ -511,7 +544,7 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 ### bugs/tables
 
 - [A restore after an abandoned one skipped the keys](bugs/tables/abandoned-restore-resumes.md)
-- [A cancelled import makes its own repetition fail](bugs/tables/cancelled-import-overtakes-its-repetition.md)
+- [A cancelled import made its own repetition fail](bugs/tables/cancelled-import-overtakes-its-repetition.md)
 - [A cancelled `AsyncClient.publish()` replaced a later publication](bugs/tables/cancelled-publication-overtakes.md)
 - [Below its limit of 100,000 tables, the catalog outgrew its file and could never change again](bugs/tables/catalog-outgrows-its-file.md)
 - [Puts of catalog keys used up the space for deletes](bugs/tables/catalog-puts-exhaust-the-reserve.md)
@@ -534,7 +567,7 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [Imported rows got a time to live that the caller had not asked for](bugs/tables/import-changes-table-options.md)
 - [An import seemed to exceed its rate after a drain](bugs/tables/import-exceeds-its-rate-after-a-drain.md)
 - [`import` missed changes made through `numpy.memmap`](bugs/tables/import-misses-mapped-writes.md)
-- [Open: repetitions of imports that are still guessed](bugs/tables/import-repetitions-that-remain.md)
+- [Repetitions of imports were still guessed](bugs/tables/import-repetitions-that-remain.md)
 - [Imports from equal paths on two machines published an incomplete table](bugs/tables/imports-share-a-path.md)
 - [Imports into other tables aborted publications](bugs/tables/imports-starve-the-barrier.md)
 - [One large MSET ended the change streams of its slot](bugs/tables/large-mset-expires-streams.md)
@@ -577,6 +610,7 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [A run that was refused for space twice needed `--overwrite`](bugs/tables/second-refusal-needs-overwrite.md)
 - [A second dump or export rewrote the published output](bugs/tables/second-run-rewrites-published-output.md)
 - [No catalog command completed if etcd took over 0.5 s per call](bugs/tables/slow-etcd-fails-commands.md)
+- [`status` and `wait-healthy` said nothing about the table catalog](bugs/tables/status-omits-the-catalog.md)
 - [A paused restore kept writing, and two restores mixed their rows](bugs/tables/superseded-restore-keeps-writing.md)
 - [A table's lease did not end while its machine was suspended](bugs/tables/table-lease-survives-suspend.md)
 - [After `restore --table` into a new cluster, table IDs counted from 1](bugs/tables/table-restore-starts-ids-at-one.md)
@@ -588,16 +622,19 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [`--check-config` accepted limits with which no node starts](bugs/tooling/check-config-accepts-unusable-limits.md)
 - [The command line misread empty arguments, and those that start with -h](bugs/tooling/cli-misreads-arguments.md)
 - [Two fault tests failed while their machine was being suspended](bugs/tooling/fault-tests-assume-a-steady-wall-clock.md)
+- [The fixture of 0.4.0 passed only in the boot that wrote it](bugs/tooling/fixture-expects-the-boot-that-wrote-it.md)
 - [A test ran `force-recover` before all nodes had rejoined](bugs/tooling/forced-recovery-test-raced-with-a-rejoin.md)
 - [`/health` said `ok` on a node without a slot map](bugs/tooling/health-passes-without-a-slot-map.md)
 - [The ioredis test program sometimes never exited](bugs/tooling/ioredis-test-never-exits.md)
 - [`slotkv local` on a copied directory controlled the original's processes](bugs/tooling/local-copy-controls-original.md)
 - [A stopped local cluster could not recover from the loss of etcd's data](bugs/tooling/local-start-after-etcd-loss.md)
 - [`local start` failed after `remove-node`](bugs/tooling/local-start-after-remove-node.md)
+- [The packaged manual's links had no target](bugs/tooling/packaged-manual-has-broken-links.md)
 - [AddressSanitizer could not see a use after release in the pools](bugs/tooling/pools-hide-use-after-release.md)
 - [`put` stored a truncated value after a read error](bugs/tooling/put-stores-truncated-input.md)
 - [Planted bugs that few seeds catch](bugs/tooling/rarely-caught-planted-bugs.md)
 - [The runbook's restart of a full cluster waited for its last node](bugs/tooling/restart-awaits-a-suspended-node.md)
+- [A saved server option overrode a later flag](bugs/tooling/saved-option-overrides-flag.md)
 - [A failed start made its settings permanent](bugs/tooling/settings-that-a-failed-start-made-permanent.md)
 - [The slow log's test raced with the first lease](bugs/tooling/slow-log-test-raced-with-first-lease.md)
 - [The operator's tools reported health that they did not know of](bugs/tooling/tools-report-false-health.md)
