@@ -42,12 +42,14 @@ Sequence GetMedianDurableSequence(const Leadership& leadership, Sequence leader_
   return second_highest;
 }
 
+bool IsStartingEpoch(const Replica& replica) {
+  return replica.IsLeader() &&
+         replica.GetLeadership()->GetPhase() == Leadership::Phase::kStartingEpoch;
+}
+
 // An activation waits for every voter. Unless a voter has failed, the slot can do without one.
 bool IsStartingPlannedEpoch(const ClusterView& cluster, const Replica& replica) {
-  if (!replica.IsLeader() ||
-      replica.GetLeadership()->GetPhase() != Leadership::Phase::kStartingEpoch) {
-    return false;
-  }
+  if (!IsStartingEpoch(replica)) return false;
   const auto& voters = cluster.GetAssignment(replica.slot).active.voters;
   return !voters.empty() &&
          std::ranges::all_of(voters, [&](Member voter) { return cluster.GetMap().IsLive(voter); });
@@ -85,6 +87,19 @@ void VoterHealth::RecordTrailingNodes(Replica& replica, Instant now) {
       record_lag(progress.GetMember());
     }
     if (progress.IsVoter()) PauseWritesIfLagging(progress, was_lagging, now);
+  }
+}
+
+void VoterHealth::ReportEmptyVoters(Replica& replica) {
+  if (replica.GetLogState().committed.sequence == 0) return;
+  for (Progress& progress : replica.GetLeadership()->GetFollowers()) {
+    // The sequence of a follower is unknown until it has answered the probe.
+    if (progress.IsVoter() && progress.GetMode() != Progress::Mode::kProbing &&
+        progress.TickLag(/*quorum_sequence=*/1)) {
+      SLOTKV_PROBE("replication.empty_voter_blocks_activation");
+      core_.reports.AddReport(protocol::SlotReport::Type::kVoterLagging, replica,
+                              progress.GetMember());
+    }
   }
 }
 
@@ -157,6 +172,8 @@ void VoterHealth::PauseWritesIfLagging(const Progress& voter, bool was_lagging, 
 void VoterHealth::RecordSlotProgress(Replica& replica, Instant now) {
   if (replica.IsServing() || IsStartingPlannedEpoch(core_.cluster, replica)) {
     RecordTrailingNodes(replica, now);
+  } else if (IsStartingEpoch(replica)) {
+    ReportEmptyVoters(replica);
   }
   if (replica.IsServing()) RecordUnacknowledgedLeader(replica, now);
   if (replica.IsLeader() && replica.GetLeadership()->IsReplicating()) {

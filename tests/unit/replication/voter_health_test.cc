@@ -85,5 +85,15 @@ TEST_F(VoterHealthTest, UnreachableSubstituteIsReportedInAFailover) {
   EXPECT_TRUE(HasReport(ReportType::kVoterLagging, 3));
 }
 
+// Its replay is short, but may be queued behind those of thousands of other slots.
+TEST_F(VoterHealthTest, EmptyVoterThatDelaysAColdStartIsReported) {
+  for (const NodeId node : {0, 1}) Restart(node);
+  Restart(2, FakeDisk{});
+  for (const NodeId node : {1, 2}) StallDisk(node);
+  EXPECT_FALSE(Reconfigure({0, 1, 2}, seconds(3)));
+  EXPECT_TRUE(HasReport(ReportType::kVoterLagging, 2));
+  EXPECT_FALSE(HasReport(ReportType::kVoterLagging, 1));
+}
+
 }  // namespace
 }  // namespace slotkv::replication
