@@ -8,5 +8,7 @@
 The others then reach it, and follow the existing rules. An empty directory still waits, so that it takes no ID from a machine that has data.
 
 **Cost.** Such a start takes 5 s longer, or 25 s with 200 nodes. Each poll reads one more key in the same transaction.
+An independent model tester of the fix paused a whole cluster for 12 s beside a process with an older copy of one directory. That process registered, and the paused node exited; no key was lost.
+A single paused node was always replaced in that way, and a paused machine cannot be told from a dead one.
 
 **Tests.** `RegistrationTest.AllNodesReturnOnNewAddressesWithOlderDirectories` and `IsolatedCopyOfAnOlderDirectoryWaitsWhileTheClusterRuns`.

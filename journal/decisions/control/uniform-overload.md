@@ -34,3 +34,8 @@ During an overload, a node with less than 11 times the median delay keeps its vo
 
 Six nodes of 36 to 40 Mbit/s got an open loop of 60,000 lookups/s without follower reads, on a busy machine. Three alternating runs of 30 s had 1, 2 and 3 suspensions without the rules, and 0, 2 and 2 with them.
 That is no proven gain, although their unit tests pass. The last run with the rules also had four lookups that timed out. These runs were not traced.
+
+## Why the first suspension cannot be avoided
+
+A client with a bounded number of requests in flight queues them all at the slowest link, and the other links then carry the same rate without a delay. The controller thus sees the same rates and delays whether those links have 5% more capacity or a hundred times as much.
+Only moving the load tells the two apart. A rule that never suspends in the first case therefore never suspends a node with a degraded link either. What remains possible is to learn from the first suspension, which the second rule above tried. No further attempt was made.
