@@ -1,5 +1,6 @@
 """The cluster commands and health checks report success only when they know of it."""
 
+import concurrent.futures
 import contextlib
 import json
 import pathlib
@@ -82,6 +83,19 @@ def test_local_cluster_starts_without_a_removed_node(cluster):
     assert get_node_states(cluster) == ["up"] * 3
     assert cluster.run_cli("get", "key").stdout == b"value"
     assert "was removed" in cluster.run_local("start-node", "--node", 3, expected_status=1).stderr
+
+
+def test_local_start_restarts_a_node_that_exits_meanwhile(cluster):
+    cluster.create(cores=1)
+    cluster.run_local("add-node")
+    [spare_process] = cluster.get_processes(3)
+    spare_process.suspend()
+    cluster.kill_processes(1)
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        result = executor.submit(cluster.run_local, "start", "--timeout", 60)
+        wait_until(lambda: cluster.get_pids()[1])
+        spare_process.kill()
+        assert b"4 nodes are healthy" in result.result().stdout
 
 
 def test_nodes_with_one_address_are_not_healthy(cluster):

@@ -115,12 +115,16 @@ std::set<int> LocalCluster::Start(Deadline deadline) {
   const size_t etcd_launch_count = launches_.size();
   std::vector<WaitCondition> conditions;
   bool awaits_restore = false;
+  bool needs_relaunch = false;
   std::set<int> members;
   // Every node is asked, because only a restarted node is sure to know of its own restart.
   for (int node = 0; node < settings.GetNodeCount(); ++node) {
     PlanNodeLaunch(node);
     conditions.emplace_back([this, client = CreateAdminClient(node), node, &awaits_restore,
-                             &members] {
+                             &needs_relaunch, was_running = nodes_[node].IsRunning(), &members] {
+      // Only the command that has started a process learns why it exits.
+      needs_relaunch |= was_running && !nodes_[node].IsRunning();
+      if (needs_relaunch) return std::string();
       if (nodes_[node].HasExitedWith(EX_CONFIG)) {
         fmt::print(stderr, "skipping node {}, which the cluster has removed or replaced\n", node);
         return std::string();
@@ -146,6 +150,7 @@ std::set<int> LocalCluster::Start(Deadline deadline) {
     launches_[etcd_launch_count].preconditions = std::move(preconditions);
   }
   RunLaunches(conditions, deadline, EX_CONFIG);
+  if (needs_relaunch) return Start(deadline);
   if (awaits_restore) {
     ThrowError("etcd has lost data, and the nodes wait for `slotkv cluster restore-metadata`");
   }
