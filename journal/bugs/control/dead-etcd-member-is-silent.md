@@ -7,6 +7,8 @@
 **Fix.** With each member list, every 30 s, a node connects to each configured endpoint. An endpoint that does not answer within 3 s is a risk, and so is a certificate of a member or of the node that expires within 14 days. `status` and `SlotkvEtcdNotRedundant` report it.
 `wait-healthy` prints the warnings of `status`. It still exits with 0, since the slots serve and waiting cures none of them.
 
+**A regression.** Each probe parsed the CA file on the control loop. With the system's bundle and five members, an independent model tester saw stalls of 0.2 to 1 s, and one healthy node marked down. A probe now loads no CA and does not verify the member; it sends no secret.
+
 **Cost.** One connection per node and endpoint every 30 s.
 
 **Tests.** `test_dead_member_is_reported` and `test_expiring_certificate_is_reported`.

@@ -86,8 +86,10 @@ class EtcdClient {
   void ProbeEndpoints(EtcdTopology topology, Callback<void(absl::StatusOr<EtcdTopology>)> on_done,
                       Instant now) {
     if (!access_.certificate_file.empty()) {
+      // The file is its own list of CAs, since parsing a bundle takes tens of milliseconds.
       const auto context = tls::Context::Create(
-          tls::Side::kClient, {access_.ca_file, access_.certificate_file, access_.key_file});
+          tls::Side::kClient,
+          {access_.certificate_file, access_.certificate_file, access_.key_file});
       if (context.ok())
         topology.certificate_expiry_times[access_.certificate_file] = (*context)->GetExpiryTime();
     }
@@ -188,6 +190,13 @@ class EtcdClient {
     }
     curl_easy_setopt(handle, CURLOPT_SSL_SESSIONID_CACHE, call.probe ? 0L : 1L);
     if (access_.RequiresTls()) ConfigureTls(handle);
+    if (call.probe) {
+      // Each new connection would parse all CAs on the control loop. A probe sends no secret, and
+      // its result is only a warning.
+      curl_easy_setopt(handle, CURLOPT_SSL_VERIFYPEER, 0L);
+      curl_easy_setopt(handle, CURLOPT_CAINFO, nullptr);
+      curl_easy_setopt(handle, CURLOPT_CAPATH, nullptr);
+    }
     curl_multi_add_handle(multi_.get(), handle);
   }
 
