@@ -1,7 +1,5 @@
 #include "control/confirmation/map_quorum.h"
 
-#include <span>
-
 #include "base/instrumentation.h"
 #include "control/membership/data_nodes.h"
 
@@ -41,21 +39,21 @@ bool IsQuorum(const SlotMap& map, const QuorumSet& set, const NodeSet& holders,
              std::min(node_count, (node_count + 1) / 2 + CountBadDisks(map, set.nodes));
 }
 
-// In three or more racks, a slot survives the loss of any one. So must a majority of the set, which
-// therefore omits nodes of a rack that has half of `nodes`, unless bad disks could then outvote it.
+// In three or more racks, a slot survives the loss of any one. So should a majority of the set,
+// which therefore omits one node of a rack that has exactly half of `nodes`. A majority of the rest
+// may lack as many nodes as before.
 NodeSet LimitLargestRack(const SlotMap& map, NodeSet nodes, size_t min_node_count) {
+  const size_t node_count = nodes.count();
   std::map<std::string_view, std::vector<NodeId>> nodes_by_rack;
   for (const auto& [node, info] : map.nodes) {
     if (nodes[node]) nodes_by_rack[info.rack].push_back(node);
   }
-  if (nodes_by_rack.size() < kReplicaCount) return nodes;
+  if (nodes_by_rack.size() < kReplicaCount || node_count <= min_node_count) return nodes;
   for (const auto& [rack, rack_nodes] : nodes_by_rack) {
-    const size_t other_count = nodes.count() - rack_nodes.size();
-    if (rack_nodes.size() < other_count) continue;
-    if (2 * other_count > min_node_count && other_count > CountBadDisks(map, nodes)) {
-      for (const NodeId node : std::span(rack_nodes).subspan(other_count - 1)) nodes.reset(node);
+    // Bad disks must remain a minority.
+    if (2 * rack_nodes.size() == node_count && rack_nodes.size() > CountBadDisks(map, nodes)) {
+      return nodes.reset(rack_nodes.back());
     }
-    break;
   }
   return nodes;
 }

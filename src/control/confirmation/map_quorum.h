@@ -15,7 +15,7 @@ inline constexpr MapVersion kRestoreVersionGap = MapVersion{1} << 33;
 // Returns the nodes that should form the quorum set of `map`: those that have a vote and are not
 // marked down. Other running nodes, then `reachable_nodes` that are marked down, and then failed
 // voters of the present set fill the set up to three nodes and to a majority of the nodes that have
-// a vote. Of three or more racks, none gets half of the set, if the others have enough nodes.
+// a vote. Of three or more racks, one with exactly half of the set omits a node.
 protocol::NodeSet SelectQuorumNodes(const protocol::SlotMap& map,
                                     const protocol::NodeSet& reachable_nodes = {});
 

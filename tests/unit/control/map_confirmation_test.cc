@@ -290,6 +290,7 @@ void ExpectNoRollback(const SearchResult& result) {
   fmt::print("{} histories, {} confirmed maps, {} excused rollbacks\n", result.history_count,
              result.confirmed_count, result.excused_count);
   EXPECT_EQ(result.rollback_count, 0);
+  EXPECT_LE(result.excused_count, result.history_count / 20'000);
   EXPECT_GT(result.confirmed_count, result.history_count / 2);
 }
 

@@ -3,7 +3,9 @@
 
 #include "control/confirmation/map_quorum.h"
 #include "control/membership/data_nodes.h"
+#include "control/placement/placement.h"
 #include "tests/unit/control/agent_cluster.h"
+#include "tests/unit/control/test_maps.h"
 
 namespace slotkv::control {
 namespace {
@@ -11,8 +13,8 @@ namespace {
 using protocol::SlotMap;
 using namespace std::chrono_literals;
 
-TEST(QuorumWaitTest, SlotsFailOverFromAnyOneOfThreeRacks) {
-  for (const std::string_view rack_names : {"aabc", "bcaa", "aaabc", "aaabbc", "aaaabbcc"}) {
+TEST(QuorumWaitTest, SlotsFailOverFromAnyRackWithUpToHalfOfTheNodes) {
+  for (const std::string_view rack_names : {"aabc", "bcaa", "aaabbc", "aaaabbcc"}) {
     std::map<NodeId, std::string> racks;
     for (const char name : rack_names) racks.emplace(racks.size(), std::string(1, name));
     for (const std::string failed_rack : {"a", "b", "c"}) {
@@ -26,6 +28,19 @@ TEST(QuorumWaitTest, SlotsFailOverFromAnyOneOfThreeRacks) {
         EXPECT_TRUE(rack != failed_rack || cluster.WaitForFailover(node, 6s));
       }
     }
+  }
+}
+
+TEST(QuorumWaitTest, RacksNeverLowerTheCountOfNodesThatMayFail) {
+  for (const std::string_view rack_names : {"aaabc", "aaabbc", "aaaabbc"}) {
+    SCOPED_TRACE(rack_names);
+    SlotMap map = CreateMap(rack_names.size());
+    for (auto& [node, info] : map.nodes) info.rack = rack_names[node];
+    PlaceInitialSlots(map);
+    for (auto& [first, last, assignment] : map.ranges) {
+      assignment.active = CreateConfiguration(map.version, assignment.target);
+    }
+    EXPECT_EQ((SelectQuorumNodes(map).count() - 1) / 2, (rack_names.size() - 1) / 2);
   }
 }
 
