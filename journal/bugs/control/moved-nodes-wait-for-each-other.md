@@ -9,6 +9,6 @@ The others then reach it, and follow the existing rules. An empty directory stil
 
 **Cost.** Such a start takes 5 s longer, or 25 s with 200 nodes. Each poll reads one more key in the same transaction.
 An independent model tester of the fix paused a whole cluster for 12 s beside a process with an older copy of one directory. That process registered, and the paused node exited; no key was lost.
-A single paused node was always replaced in that way, and a paused machine cannot be told from a dead one.
+The challenge must now last a minute unless every address refuses the probe. A longer pause cannot be told from machines that are gone (`CopyOfAnOlderDirectoryWaitsAMinuteForSilentNodes`).
 
 **Tests.** `RegistrationTest.AllNodesReturnOnNewAddressesWithOlderDirectories` and `IsolatedCopyOfAnOlderDirectoryWaitsWhileTheClusterRuns`.

@@ -20,6 +20,8 @@ class ProcessProbe {
   // Requires: no probe is in progress.
   void ProbeNodes(const protocol::SlotMap& map, const std::vector<NodeId>& nodes,
                   ResultCallback on_done);
+  // Returns whether an address neither answered nor refused the last probe.
+  bool HasTimedOut() const { return open_connection_count_ > 0; }
 
  private:
   class Connection final : public io::StreamHandler {

@@ -15,6 +15,8 @@ using namespace std::chrono_literals;
 
 constexpr Duration kLoadPollInterval = 1ms;
 constexpr Duration kRetryDelay = 200ms;
+// A silent address may be that of a paused machine, or one that no machine has any more.
+constexpr Duration kPausedClusterTimeout = 60s;
 constexpr const char* kRefusalPayloadType = "slotkv/registration-refused";
 constexpr const char* kLossPayloadType = "slotkv/registration-lost";
 
@@ -136,6 +138,7 @@ void Registrar::ProbePredecessor(const NodeInfo& predecessor) {
     }
     if (!running_nodes.empty() || !stored_token_) return attempt_timer_->Start(kRetryDelay);
     metadata_.CheckClusterStopped(
+        probe_.HasTimedOut() ? kPausedClusterTimeout : 0s,
         [this, incarnation = predecessor.incarnation](bool is_cluster_stopped) {
           if (is_cluster_stopped) stopped_incarnation_ = incarnation;
           attempt_timer_->Start(kRetryDelay);

@@ -141,13 +141,15 @@ void MetadataClient::ProbeWrites(StatusCallback on_done) {
                      });
 }
 
-void MetadataClient::CheckClusterStopped(Callback<void(bool)> on_done) {
+void MetadataClient::CheckClusterStopped(Duration min_duration, Callback<void(bool)> on_done) {
   store_.CreateChallenge(
-      loop_.GetRandom(), [this, start_time = loop_.GetTime(), on_done = std::move(on_done)](
-                             const absl::StatusOr<std::string>& challenge) mutable {
+      loop_.GetRandom(),
+      [this, min_duration, start_time = loop_.GetTime(),
+       on_done = std::move(on_done)](const absl::StatusOr<std::string>& challenge) mutable {
         if (!challenge.ok() || *challenge != challenge_) challenge_time_ = loop_.GetTime();
         challenge_ = challenge.value_or("");
-        on_done(start_time - challenge_time_ >= kChallengePollIntervalCount * GetPollInterval());
+        on_done(start_time - challenge_time_ >=
+                std::max(min_duration, kChallengePollIntervalCount * GetPollInterval()));
       });
 }
 

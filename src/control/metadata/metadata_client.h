@@ -72,9 +72,9 @@ class MetadataClient {
   // contributors to `on_done`: none without a fence.
   void RestoreMetadata(bool is_forced, RestoreCallback on_done);
 
-  // Tells `on_done` whether an unbroken series of calls has lasted for so long that any registered
-  // process would have shown itself in etcd.
-  void CheckClusterStopped(Callback<void(bool)> on_done);
+  // Tells `on_done` whether an unbroken series of calls has lasted for `min_duration`, and for so
+  // long that any registered process would have shown itself in etcd.
+  void CheckClusterStopped(Duration min_duration, Callback<void(bool)> on_done);
   // See MapStore::ReadRemoval(). Requires: the replica has a map.
   void ReadOwnRemoval(Callback<void(absl::StatusOr<MapVersion>)> on_done) {
     store_.ReadRemoval(replica_.GetMap()->cluster_id, node_, std::move(on_done));

@@ -178,6 +178,16 @@ TEST_F(RegistrationTest, IsolatedCopyOfAnOlderDirectoryWaitsWhileTheClusterRuns)
   EXPECT_TRUE(cluster_.ReadMap().IsLive(cluster_.GetProcess(1).self));
 }
 
+TEST_F(RegistrationTest, CopyOfAnOlderDirectoryWaitsAMinuteForSilentNodes) {
+  new_machine_.GetDisk().Restore(cluster_.GetMachine(1).GetDisk().TakeSnapshot());
+  cluster_.StartNode(1);
+  ASSERT_TRUE(cluster_.WaitUntilSettled());
+  for (const NodeId node : {0, 1, 2}) cluster_.GetProcess(node).process->Pause();
+  const AgentProcess duplicate(new_machine_, cluster_.etcd, 1, 5min);
+  EXPECT_FALSE(WaitUntilLive(duplicate, 60s));
+  EXPECT_TRUE(WaitUntilLive(duplicate, 5s));
+}
+
 TEST_F(RegistrationTest, RequestAppliesOnceAndOnlyToItsCluster) {
   SlotMap map = cluster_.ReadMap();
   const RegistrationRequest request =
