@@ -151,7 +151,9 @@ Decision Authorizer::FilterCatalogReply(const protocol::CatalogRequest& request,
                   [&](const auto& entry) { return hidden_tokens.contains(entry.token); });
   }
   // Without a name, the records are those of restores, which reveal no input ID and no table.
-  if (query != nullptr && !query->name.empty() && !administers_name) reply.inputs.trailer.reset();
+  if (reply.inputs.trailer && query != nullptr && !query->name.empty() && !administers_name) {
+    reply.inputs.trailer->clear();
+  }
   return result;
 }
 

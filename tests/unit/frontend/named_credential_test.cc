@@ -245,6 +245,17 @@ TEST_F(NamedCredentialTest, CatalogReplyOmitsOtherTablesAndJobs) {
   EXPECT_EQ(reply.receipts.trailer, (std::vector<protocol::ImportReceipt>{{5, 1}}));
 }
 
+TEST_F(NamedCredentialTest, OnlyAnAdministratorOfATableSeesItsInputs) {
+  const Authorizer authorizer(credential_, GetNode().tables.GetNames());
+  for (const protocol::TableId table_id : {kOwnTable, kReadableTable}) {
+    protocol::CatalogReply reply;
+    reply.inputs.trailer = {{.token = 1, .table_id = table_id}};
+    authorizer.FilterCatalogReply(
+        protocol::CatalogQuery{.name = catalog_.FindTable(table_id)->definition.name}, reply);
+    EXPECT_EQ(reply.inputs.trailer.value().size(), table_id == kOwnTable ? 1 : 0);
+  }
+}
+
 TEST_F(NamedCredentialTest, NodeWithoutTheCatalogPermitsNoRow) {
   GetNode().tables = {};
   EXPECT_THAT(ConnectWithResp().Execute({"GET", MakeRowKey(kHiddenTable)}),
