@@ -6,7 +6,7 @@ import numpy
 import pytest
 
 from harness.bulk import connect_native_client, import_client_package
-from harness.catalog import begin_job
+from harness.catalog import begin_job, create_tables
 
 ETCD_INDEX = 3
 
@@ -34,3 +34,19 @@ def test_handle_and_token_of_a_discarded_history_reach_nothing(cluster, tmp_path
         with pytest.raises(import_client_package().Error):
             lost_table.put_rows([1], numpy.ones((1, 1), "int8"), timeout=1)
         assert not table.get_rows([1])[1].any()
+
+
+def test_restore_skips_the_ids_that_follow_those_of_its_dump(cluster, other_cluster, tmp_path):
+    """`other_cluster` stands for a cold copy, whose IDs are far below the dump's."""
+    cluster.create(cores=1)
+    other_cluster.create(cores=1)
+    with connect_native_client(cluster) as client:
+        client.create_table("saved", "int8", 1)
+        cluster.run_cli("dump", tmp_path / "all.dump")
+        saved_id = client.open_table("saved").version
+    create_tables(other_cluster, ["first"])
+    with connect_native_client(other_cluster) as client:
+        client.drop_table("first")
+        other_cluster.run_cli("restore", tmp_path / "all.dump")
+        assert client.open_table("saved").version == saved_id
+        assert client.create_table("other", "int8", 1).version > saved_id + 1

@@ -6,6 +6,8 @@
 
 **Fix.** Such a start replaces every process. So each process, the first time that it proposes a command which may create a table or a job, skips a random count of up to 2^20 table IDs and 2^24 versions in the same batch. A restart alone changes no catalog, and an empty catalog skips no ID, so a restore still keeps those of its dump.
 
+**A tester of the fix** restored a dump of the discarded history. That raised the last ID to the dump's, above the gap, so the next ID was again a discarded one. A restore of the cluster now adds a gap of its own (`test_restore_skips_the_ids_that_follow_those_of_its_dump`).
+
 **Rejected.** A larger gap makes a collision rarer, but the ranges in which a raw key counts as a row must span the gaps, and random 16-byte keys fall into them.
 
 **Cost.** Two histories that create `n` tables together collide with a probability of about `n` in a million. The range of recently forgotten IDs grows from 2^16 to 2^22, which a random key meets with a probability of 2^-42. The IDs last for about three million controller processes. An old handle whose ID is above the new ones times out instead of getting `TableDroppedError`.

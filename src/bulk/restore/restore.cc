@@ -11,6 +11,7 @@
 #include "client/core/batch_access.h"
 #include "client/table/table_catalog.h"
 #include "protocol/catalog/job_rules.h"
+#include "protocol/catalog/name_index.h"
 
 namespace slotkv::bulk {
 namespace {
@@ -145,6 +146,17 @@ class RestoreRun {
     }
   }
 
+  // Returns the ID that new table IDs must exceed. No table may adopt dumped rows that have no
+  // table. The IDs that follow the dump's may belong to a history that a rollback has discarded.
+  protocol::TableId DrawMinLastTableId() const {
+    if (input_.HasSelection()) return 0;
+    protocol::TableId table_id = input_.GetSource().GetDescription().last_row_table_id;
+    for (const protocol::AddTables::Table& table : input_.GetTables()) {
+      table_id = std::max(table_id, table.preferred_id);
+    }
+    return table_id == 0 ? 0 : table_id + client_.CreateWriteId().nonce % protocol::kMaxTableIdGap;
+  }
+
   // Returns the cluster's table for each of the input's, after creating those that are absent.
   std::vector<TableRecord> AddTables() const {
     constexpr size_t kMaxEncodedTableBytes = protocol::kMaxTableNameBytes + 128;
@@ -153,14 +165,13 @@ class RestoreRun {
         options_.should_merge && !input_.HasSelection() && state_.contents_id == 0
             ? target_.ListTableIdsWithRows()
             : std::set<uint64_t>();
-    const protocol::TableId last_row_table_id =
-        input_.HasSelection() ? 0 : input_.GetSource().GetDescription().last_row_table_id;
+    const protocol::TableId min_last_table_id = DrawMinLastTableId();
     std::vector<TableRecord> tables;
     for (auto dumped = input_.GetTables().begin(); dumped != input_.GetTables().end();) {
       protocol::AddTables command{
           .token = state_.token,
           .min_last_table_id =
-              std::max(last_row_table_id, used_ids.empty() ? 0 : *used_ids.rbegin())};
+              std::max(min_last_table_id, used_ids.empty() ? 0 : *used_ids.rbegin())};
       for (size_t size = 2 * kMaxEncodedTableBytes;
            size < protocol::kMaxCatalogRequestBytes && dumped != input_.GetTables().end();
            ++dumped) {
@@ -170,9 +181,8 @@ class RestoreRun {
       }
       std::ranges::move(client::ChangeCatalog(client_, command).tables, std::back_inserter(tables));
     }
-    // No later table may adopt dumped rows that have no table.
-    if (last_row_table_id > (tables.empty() ? 0 : tables.back().id)) {
-      client::ChangeCatalog(client_, protocol::AddTables{state_.token, {}, last_row_table_id});
+    if (min_last_table_id > (tables.empty() ? 0 : tables.back().id)) {
+      client::ChangeCatalog(client_, protocol::AddTables{state_.token, {}, min_last_table_id});
     }
     return tables;
   }
