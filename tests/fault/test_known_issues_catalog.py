@@ -2,6 +2,7 @@
 
 import contextlib
 
+import numpy
 import redis
 
 from harness.bulk import (ArrayFiles, connect_native_client, get_write_position,
@@ -63,3 +64,38 @@ def test_key_pattern_reaches_no_row_through_an_outdated_node(cluster, tmp_path):
         node.resume()
     with contextlib.suppress(redis.RedisError), expect_known_bug():
         assert connection.read_response() is None
+
+
+@mark_known_bug("batches of over 16 MiB are read once, so only an empty table proves them harmless")
+def test_long_parts_can_be_imported_again_after_a_drop(cluster):
+    def import_part(first_id):
+        client.import_batches("items", [numpy.ones((17, 2**17), "float64")], first_id=first_id)
+
+    cluster.create(cores=1)
+    with connect_native_client(cluster) as client:
+        import_part(0)
+        import_part(100)
+        client.drop_table("items")
+        import_part(0)
+        with expect_known_bug(import_client_package().ImportFailedError, "created and written"):
+            import_part(100)
+
+
+@mark_known_bug("a run that has read only a prefix of its successor's batches equals a new input")
+def test_repeated_batches_keep_a_successor_that_began_with_their_sent_rows(cluster):
+    def generate_batches(last_value):
+        yield numpy.zeros((1000, 1), "int8")
+        if last_value is None:
+            raise ConnectionError
+        yield numpy.full((1, 1), last_value, "int8")
+
+    cluster.create(cores=1)
+    with connect_native_client(cluster) as client:
+        with contextlib.suppress(ConnectionError):
+            client.import_batches("items", generate_batches(None), max_rate=10_000)
+        table = client.import_batches("items", generate_batches(2))
+        with contextlib.suppress(import_client_package().ImportFailedError):
+            client.import_batches("items", generate_batches(1))
+        rows, _ = table.get_rows([1000])
+    with expect_known_bug():
+        assert rows[0, 0] == 2
