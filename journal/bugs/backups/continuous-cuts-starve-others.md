@@ -11,6 +11,9 @@ A queue at each node was rejected: the nodes would order two clients differently
 
 **Cost.** After a client has given up, the others wait for as long as it had waited, and at most 2 s.
 
+**A regression.** An independent model tester of this fix found that three distant clients, whose attempts always fail, kept the longest waits and starved a near one. A client's wait now restarts
+once it has held all nodes. `ClientsWhoseAttemptsAlwaysFailDoNotStarveAnother` covers that.
+
 **What remains.** A program that writes the protocol itself can state any wait. It needs the right to read.
 
 **Tests.** `ContinuousHoldsDoNotStarveAnotherClient` fails without the fix. `TwoClientsThatCutContinuouslyBothSucceed` and `ClientThatStopsWaitingDelaysOthersOnlyBriefly` cover the opposite error.

@@ -35,7 +35,8 @@ class CutAttempt {
   CutResult Run() {
     const Instant start_time = caller_.GetTime();
     CutResult result = SendToLeaders(StreamItemType::kHoldWrites);
-    if (result.status == Status::kOk) result = SendToLeaders(StreamItemType::kReleaseWrites);
+    has_held_all_nodes_ = result.status == Status::kOk;
+    if (has_held_all_nodes_) result = SendToLeaders(StreamItemType::kReleaseWrites);
     hold_duration_ = caller_.GetTime() - start_time;
     if (result.status == Status::kOk) result = CollectPositions();
     std::erase_if(leaders_, [](const auto& entry) { return entry.second.token == 0; });
@@ -45,6 +46,7 @@ class CutAttempt {
 
   // No node has held its writes for longer, unless it was silent.
   Duration GetHoldDuration() const { return hold_duration_; }
+  bool HasHeldAllNodes() const { return has_held_all_nodes_; }
 
  private:
   struct Leader {
@@ -127,11 +129,12 @@ class CutAttempt {
   }
 
   const StreamCaller& caller_;
-  const Duration wait_duration_;  // Since the first attempt began.
+  const Duration wait_duration_;  // Since the call began, or it last held all nodes.
   std::vector<PositionItem> initial_items_;
   std::map<NodeId, Leader> leaders_;
   std::pair<Duration, NodeId> slowest_reply_{};
   Duration hold_duration_{};
+  bool has_held_all_nodes_ = false;
 };
 
 }  // namespace
@@ -139,7 +142,7 @@ class CutAttempt {
 CutResult TakeCut(Client& client, Client::Timeout timeout) {
   const StreamCaller caller(client, {}, timeout);
   client::RandomSource random(client.CreateWriteId().nonce);
-  const Instant call_time = caller.GetTime();
+  Instant wait_start_time = caller.GetTime();
   CutResult result;
   for (size_t attempt_count = 1;; ++attempt_count) {
     std::vector<PositionItem> items(client::BatchAccess::GetSlotCount(client));
@@ -150,9 +153,11 @@ CutResult TakeCut(Client& client, Client::Timeout timeout) {
     CutResult attempt_result = failed_item ? DescribeFailedSlot(*failed_item) : CutResult{};
     Duration hold_duration{};
     if (failed_item == nullptr) {
-      CutAttempt attempt(caller, std::move(items), start_time - call_time);
+      CutAttempt attempt(caller, std::move(items), start_time - wait_start_time);
       attempt_result = attempt.Run();
       hold_duration = attempt.GetHoldDuration();
+      // Clients whose attempts always fail would otherwise outrank all later calls.
+      if (attempt.HasHeldAllNodes()) wait_start_time = caller.GetTime();
     }
     // The deadline can end an attempt in any step, which says nothing about the cause.
     const Status deadline_status = caller.CheckDeadline();

@@ -78,6 +78,16 @@ class TestCluster {
     }
   }
 
+  // Starts a client that tries one cut for `timeout`, with every request 30 ms late.
+  std::unique_ptr<BlockingClient> StartLateCut(const std::string& name,
+                                               std::chrono::seconds timeout) {
+    auto late_client = std::make_unique<BlockingClient>(context_, history_, name);
+    late_client->SetStreamDelay([](const client::StreamRequest&) { return Duration(30ms); });
+    late_client->Start(
+        [=](Client& client) { EXPECT_EQ(TakeCut(client, timeout).status, Status::kTimeout); });
+    return late_client;
+  }
+
   // Runs `function` in a loop on a second client while the first one runs `main_function`.
   void RunBesideLoop(std::function<void(Client&)> function,
                      std::function<void(Client&)> main_function) {
@@ -205,6 +215,22 @@ TEST(CutTest, TwoClientsThatCutContinuouslyBothSucceed) {
   cluster.RunBesideLoop(take_cut, [&](Client& client) {
     for (int count = 0; count < 100; ++count) take_cut(client);
   });
+}
+
+TEST(CutTest, ClientsWhoseAttemptsAlwaysFailDoNotStarveAnother) {
+  TestCluster cluster(3);
+  cluster.StartLoad(1ms);
+  std::vector<std::unique_ptr<BlockingClient>> late_clients;
+  for (const char* const name : {"late0", "late1", "late2", "late3"}) {
+    late_clients.push_back(cluster.StartLateCut(name, 20s));
+  }
+  cluster.RunFor(3s);
+  cluster.RunClient([](Client& client) {
+    for (int count = 0; count < 3; ++count) EXPECT_EQ(TakeCut(client, 5s).status, Status::kOk);
+  });
+  for (const auto& late_client : late_clients) {
+    while (late_client->IsRunning()) cluster.RunFor(1s);
+  }
 }
 
 TEST(CutTest, ClientThatStopsWaitingDelaysOthersOnlyBriefly) {
