@@ -12,4 +12,5 @@ That design required three voters. The receiver's backlog is what that stood for
 
 **Cost.** A copy can forward eight times as many writes.
 
-**Test.** `CopyThatItsScanLimitsDoesNotHoldOverwrites`.
+**Tests.** `CopyThatItsScanLimitsDoesNotHoldOverwrites`, and the timed `tests/reproductions/stress/busy_slot_move_delays_updates.py`, which CI does not run. An independent model tester saw that script fail once on
+saturated processors, with an update of 11.8 s. Its cause was not examined.

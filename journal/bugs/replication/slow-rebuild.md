@@ -21,4 +21,4 @@ I first kept only the minimum of 4, after one run of the faulty script had passe
 
 **Cost.** Lookups that saturate a disk keep half of it during a rebuild, instead of four fifths. [An open loop near saturation](../../decisions/replication/rejoin-stalls.md#a-saturated-disk) was not measured again.
 
-**Test.** `TransfersYieldToTheQueuedLookupsOfAnyCore` checks each share.
+**Test.** `TransfersYieldToTheQueuedLookupsOfAnyCore` checks each share. CI does not run the timed `tests/reproductions/stress/rebuild_starves_beside_lookups.py`.
