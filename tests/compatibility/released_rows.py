@@ -69,23 +69,29 @@ def write_rows(client, rows):
     pipeline.execute()
 
 
-def compute_max_expiry_shift_ms(release):
+def compute_expiry_shifts_ms(release, is_rewritten):
     """From 0.4.0 on, an archive has slot clocks, which do not count the time between two boots."""
     if release in (None, "0.1.0", "0.2.0", "0.3.0"):
-        return 0
+        return [0]
+    if is_rewritten:  # The slot's lag counts in whole seconds, and can be at the border of one.
+        return [-1000, 0, 1000]
     with tarfile.open(get_archive_path(release)) as archive:
         creation_time = archive.next().mtime  # Of cluster.json, which precedes every write.
-    return 1000 * (abs(time.time() - creation_time) + MAX_WRITE_SECONDS)
+    age_seconds = int(time.time() - creation_time)
+    # The shift is negative only if this machine's date precedes the archive's last write.
+    return range(1000 * min(0, age_seconds - MAX_WRITE_SECONDS), 1000 * (max(0, age_seconds) + 2),
+                 1000)
 
 
-def check_rows(client, expected_rows, release=None):
+def check_rows(client, expected_rows, release=None, is_rewritten=False):
     """`release` names the archive from which the cluster was started, if any."""
     pipeline = client.pipeline()
     for key in expected_rows:
         pipeline.get(key)
     assert dict(zip(expected_rows, pipeline.execute())) == expected_rows
-    max_shift_ms = compute_max_expiry_shift_ms(release)
-    for key, value in expected_rows.items():
-        if value is not None and get_expiry_time_ms(key):
-            shift_ms = client.pexpiretime(key) - get_expiry_time_ms(key)
-            assert shift_ms % 1000 == 0 and abs(shift_ms) <= max_shift_ms, (key, shift_ms)
+    shifts_ms = {key: client.pexpiretime(key) - get_expiry_time_ms(key)
+                 for key, value in expected_rows.items()
+                 if value is not None and get_expiry_time_ms(key)}
+    expected_shifts_ms = compute_expiry_shifts_ms(release, is_rewritten)
+    for key, shift_ms in shifts_ms.items():
+        assert shift_ms in expected_shifts_ms, key

@@ -47,7 +47,9 @@ def test_released_cluster_opens_and_accepts_writes(cluster, tmp_path, release):
     write_rows(cluster.connect_to_cluster(), changes)
     cluster.run_local("stop")
     cluster.run_local("start")
-    check_rows(cluster.connect_to_cluster(), rows | changes, release)
+    kept_rows = {key: value for key, value in rows.items() if key not in changes}
+    check_rows(cluster.connect_to_cluster(), kept_rows, release)
+    check_rows(cluster.connect_to_cluster(), changes, release, is_rewritten=True)
     check_tables(cluster, tmp_path, get_table_states(release))
 
 

@@ -6,4 +6,4 @@
 
 **Cause.** The test was wrong. That archive is the first with slot clocks, and a start in another boot is a reboot of all replicas, whose downtime [does not count](../clocks/limits-of-clocks.md).
 
-**Fix.** For such an archive, an expiry time may differ by whole seconds, up to the archive's age. It stays exact for the older archives and for all dumps.
+**Fix.** For such an archive, an expiry time may be later by whole seconds, up to the archive's age. That of a rewritten key may differ by one second, since the slot's lag is rounded to those. It stays exact for the older archives and for all dumps.
