@@ -121,9 +121,9 @@ def test_thirty_thousand_tables_stay_out_of_the_slot_map(cluster):
     shutil.rmtree(cluster.get_data_directory(2))
     cluster.run_local("start")
     assert [table.name for table in read_tables(cluster, node=2)] == names
-    # The rejoin can split ranges, each of which takes less than 48 bytes.
+    # The rejoin can leave 256 more ranges, each of which takes less than 48 bytes.
     wait_until(lambda: (control := cluster.get_cluster_status()["control"])["map_bytes"]
-               < max(KIB, initial_map_bytes + 48 * control["range_count"]))
+               < max(KIB, initial_map_bytes + 48 * min(control["range_count"], 256)))
 
     cluster.kill_processes(0, 1, 2, ETCD)
     cluster.run_local("start")
