@@ -39,7 +39,7 @@ average of 20 to 50, so these are indicative. Any client's scan gets the credit,
 **Tests.** `LogReadDoesNotWaitForTheBuffersOfAnotherClass` and `TransfersAndScansOutrunTheCommitsOfTheirCore`. The soak now fails if a dump exceeds its timeout.
 
 `tests/reproductions/backup/dump_under_load.py` is the tester's timed script, which CI does not run. In one later run, three other test clusters shared its four processors, and a whole CI run its disk. The dump
-no longer fell back, but had reached only 24% after 90 s. A second such run was cut short.
+no longer fell back, but had reached only 24% after 90 s. A second such run was cut short. With the four processors to itself, it finished in 33 and 22 s.
 
 ## One fault starved the scans for good
 
