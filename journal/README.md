@@ -629,6 +629,7 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [`slotkv local` on a copied directory controlled the original's processes](bugs/tooling/local-copy-controls-original.md)
 - [A stopped local cluster could not recover from the loss of etcd's data](bugs/tooling/local-start-after-etcd-loss.md)
 - [`local start` failed after `remove-node`](bugs/tooling/local-start-after-remove-node.md)
+- [`local start` waited for a node that had exited](bugs/tooling/local-start-awaits-exited-node.md)
 - [The packaged manual's links had no target](bugs/tooling/packaged-manual-has-broken-links.md)
 - [AddressSanitizer could not see a use after release in the pools](bugs/tooling/pools-hide-use-after-release.md)
 - [`put` stored a truncated value after a read error](bugs/tooling/put-stores-truncated-input.md)
