@@ -405,9 +405,11 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [Open: after a crash, ioredis runs a `SET` after the later `DEL`](bugs/frontend/ioredis-reorders-after-a-crash.md)
 - [A replaced leader answered TRYAGAIN without end](bugs/frontend/isolated-leader-never-redirects.md)
 - [Forwarded commands on large values failed, and made others fail](bugs/frontend/large-values-fence-a-shared-link.md)
+- [Open: a stalled link ends a slow pipeline](bugs/frontend/link-outage-looks-like-an-idle-client.md)
 - [The resend of a long pipeline was applied twice](bugs/frontend/long-pipeline-is-forgotten.md)
 - [A long pipeline made its own writes suspect](bugs/frontend/long-pipeline-suspects-itself.md)
 - [A pipeline behind a long `MGET` reply hung, and was then resent](bugs/frontend/long-reply-blocks-shedding.md)
+- [Longer pipelines evicted one that was about to be resent](bugs/frontend/longer-pipelines-evict-a-lost-one.md)
 - [A maximal MGET exceeds the memory of a small node](bugs/frontend/maximal-mget-exceeds-small-nodes.md)
 - [The fences of many connections exceeded memory, and merging them lost the order](bugs/frontend/merged-fences.md)
 - [An MGET within its limit was refused if its values were on flash](bugs/frontend/mget-limit-counts-record-overhead.md)

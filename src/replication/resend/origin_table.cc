@@ -556,6 +556,7 @@ std::string OriginTable::FinishInterval(Instant now) {
       AppendPipelines(acknowledgements, connection, now);
     }
   }
+  pipelines_.ProtectPipelines([this](uint64_t id) { return connections_.at(id).HasEnded(); });
   std::erase_if(connections_, [this](const auto& entry) {
     return entry.second.reference_count == 0 && !entry.second.HasSummary() &&
            pipelines_.GetPipelines(entry.first).empty();

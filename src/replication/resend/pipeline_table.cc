@@ -22,6 +22,7 @@ void PipelineTable::AddPipeline(uint64_t connection_id, const Pipeline& pipeline
     merged.sequence = std::min(merged.sequence, other.sequence);
     merged.write_count = std::max(merged.write_count, other.write_count);
     merged.time = std::max(merged.time, other.time);
+    merged.is_protected |= other.is_protected;
     return true;
   });
   if (count_ >= capacity_ && !EvictShorterPipeline(merged.write_count)) return;
@@ -37,7 +38,8 @@ bool PipelineTable::EvictShorterPipeline(uint64_t write_count) {
     eviction_cursor_ = entry->first;
     bool has_evicted = false;
     RemovePipelines(eviction_cursor_, [&](const Pipeline& pipeline) {
-      return pipeline.write_count < write_count && !std::exchange(has_evicted, true);
+      return !pipeline.is_protected && pipeline.write_count < write_count &&
+             !std::exchange(has_evicted, true);
     });
     if (has_evicted) return true;
   }
@@ -58,6 +60,17 @@ void PipelineTable::RemovePipelines(uint64_t connection_id,
   count_ -= removed_count;
   for (const Pipeline& pipeline : pipelines) index_.emplace(pipeline.id.first_hash, connection_id);
   if (pipelines.empty()) pipelines_.erase(entry);
+}
+
+void PipelineTable::ProtectPipelines(absl::FunctionRef<bool(uint64_t)> has_ended) {
+  size_t protected_count = 0;
+  for (auto& [connection_id, pipelines] : pipelines_) {
+    for (Pipeline& pipeline : pipelines) {
+      pipeline.is_protected =
+          protected_count < capacity_ / 2 && (pipeline.resend_index || has_ended(connection_id));
+      protected_count += pipeline.is_protected ? 1 : 0;
+    }
+  }
 }
 
 void PipelineTable::VisitMatches(

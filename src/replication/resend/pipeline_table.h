@@ -31,9 +31,10 @@ class PipelineTable {
     std::optional<uint32_t> resend_index;
     // The writes of the prefix that have had their refusal. They do not identify the pipeline yet.
     std::bitset<protocol::PipelineId::kPrefixWriteCount> refused_offsets;
+    bool is_protected = false;  // From eviction; see ProtectPipelines().
   };
 
-  // Beyond `capacity`, a pipeline replaces a shorter one, or is dropped.
+  // Beyond `capacity`, a pipeline replaces a shorter, unprotected one, or is dropped.
   explicit PipelineTable(size_t capacity) : capacity_(capacity) {}
 
   size_t GetCapacity() const { return capacity_; }
@@ -44,6 +45,9 @@ class PipelineTable {
   void AddPipeline(uint64_t connection_id, const Pipeline& pipeline);
   void RemovePipelines(uint64_t connection_id,
                        absl::FunctionRef<bool(const Pipeline&)> should_remove);
+  // Protects the pipelines whose resend is due or running: those of ended connections, and claims.
+  // They take at most half of the capacity, so that one failure leaves room for the next.
+  void ProtectPipelines(absl::FunctionRef<bool(uint64_t connection_id)> has_ended);
   // Calls `visit` for each pipeline that has a write at the offset of `position` from an equal
   // start, with the index of that start. It must not add or remove one.
   void VisitMatches(

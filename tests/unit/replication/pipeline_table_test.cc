@@ -29,6 +29,13 @@ class ForgottenPipelineTest : public testing::Test {
     table_.ApplyPipelines(connection, report, now_);
     RunFor({});
   }
+  // Fills the table with the pipelines of other, open connections.
+  void AddLongerPipelines() {
+    for (uint32_t id = 100; id < 100 + table_.GetCapacity(); ++id) {
+      const ConnectionReport report{{id, ClientLiveness::kOpen}, {{{{id, 0}, 1, kWriteCount + 1}}}};
+      table_.ApplyPipelines(table_.GetConnection({.connection_id = id}), report, now_);
+    }
+  }
   void RunFor(Duration duration) {
     now_ += duration;
     while (table_.ContinueSweep(now_)) {
@@ -120,6 +127,30 @@ TEST_F(ForgottenPipelineTest, ClaimCoversOneResendAlsoAfterAMove) {
   EXPECT_EQ(FindMatches(0, kId, kWriteCount).size(), 0);
   Recover(table_.ExportSlot(0, 4 * kKiB, now_));
   EXPECT_EQ(FindMatches(kWriteCount - 1).at(0).connection.liveness, ClientLiveness::kLost);
+}
+
+TEST_F(ForgottenPipelineTest, LongerPipelinesDoNotEvictALostOne) {
+  ApplyReport(ClientLiveness::kLost, 10);
+  AddLongerPipelines();
+  EXPECT_EQ(FindMatches(100).size(), 1);
+}
+
+TEST_F(ForgottenPipelineTest, LongerPipelinesDoNotEvictAClaim) {
+  table_.ClaimPipelines({.connection_id = 2}, {100, {{{kId, 0}}}}, FindMatches(0).at(0).connection,
+                        now_);
+  RunFor({});
+  AddLongerPipelines();
+  EXPECT_EQ(FindMatches(101).size(), 1);
+}
+
+TEST(PipelineTableTest, LostPipelinesLeaveHalfOfTheTableToLongerOnes) {
+  PipelineTable table(10);
+  for (uint64_t id = 0; id < 10; ++id) table.AddPipeline(id, {{kId, 0, 100}});
+  table.ProtectPipelines([](uint64_t) { return true; });
+  for (uint64_t id = 100; id < 200; ++id) table.AddPipeline(id, {{kId, 0, kWriteCount}});
+  EXPECT_EQ(
+      std::ranges::count_if(table.GetPipelines(), [](auto& entry) { return entry.first < 10; }), 5);
+  EXPECT_EQ(table.GetCount(), 10);
 }
 
 TEST(PipelineTableTest, ShortPipelinesLeaveRoomForLongOnes) {
