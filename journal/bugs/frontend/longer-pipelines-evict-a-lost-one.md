@@ -1,6 +1,6 @@
 # Longer pipelines evicted one that was about to be resent
 
-**Found by** an independent model tester of recorded histories, who read the fix of [idle pools](resend-of-a-long-pipeline.md).
+**Found by** an independent model tester of recorded histories, who read the fix of [idle pools](long-pipeline-is-forgotten.md).
 
 **Symptom.** A connection with a pipeline of 200 writes was reset. 400 healthy connections then sent 250 writes each to nodes of 64 MiB. The resend revived 100 of 100 deleted keys, without an error, in 3 of 3 runs.
 
