@@ -40,7 +40,7 @@ endforeach()
 # Random faults catch these too rarely, or never.
 function(slotkv_add_directed_bug_test bug fault scenario)
   add_test(NAME ClusterSimulation.CatchesPlantedBug/${bug}
-           COMMAND slotkv-simulate --seed-count 10000 --fault ${fault} --scenario ${scenario}
+           COMMAND slotkv-simulate --seed-count 100000 --fault ${fault} --scenario ${scenario}
                    --planted-bug ${bug})
 endfunction()
 slotkv_add_directed_bug_test(acknowledge_before_sync power_loss_with_empty_disk .)
