@@ -1,5 +1,7 @@
 #include "tests/simulation/cluster/etcd_fork.h"
 
+#include <algorithm>
+
 namespace slotkv::simulation {
 
 using std::chrono::milliseconds;
@@ -46,6 +48,11 @@ Instant StartEtcdFork(RunContext& context, Cluster& cluster) {
       const bool returns_early = host == first_group.front() && disk_state != "absent";
       network.ResetConnections(host->GetMachine(), 1.0);
       host->Crash(CrashKind::kPowerLoss, returns_early ? Duration::zero() : second_duration);
+    }
+    for (NodeId node = 0; node < cluster.hosts.size(); ++node) {
+      if (std::ranges::count(first_group, &cluster.hosts[node]) == 0) {
+        context.expiry_tolerance.RecordIsolationAtReboot(node, context.world.GetTime());
+      }
     }
     Disk& disk = first_group.front()->GetMachine().GetDisk();
     if (disk_state == "old") disk.Restore(old_disk);

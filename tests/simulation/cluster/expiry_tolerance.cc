@@ -69,6 +69,21 @@ Instant ExpiryTolerance::ComputeDeletionTime(Instant expiry_time) const {
   return time;
 }
 
+protocol::Configuration ExpiryTolerance::OmitIsolatedVoter(protocol::Configuration configuration,
+                                                           Interval lifetime) const {
+  const auto isolated_voter = std::ranges::find_if(configuration.voters, [&](Member voter) {
+    return std::ranges::any_of(isolation_times_, [&](const auto& isolation) {
+      return isolation.first == voter.node &&
+             lifetime.Overlaps({isolation.second, isolation.second});
+    });
+  });
+  if (configuration.voters.size() == protocol::kReplicaCount &&
+      isolated_voter != configuration.voters.end()) {
+    configuration.voters.erase(isolated_voter);
+  }
+  return configuration;
+}
+
 Duration ExpiryTolerance::ComputeLostTime(SlotId slot, Interval lifetime) const {
   Duration restart_delay{};
   for (const auto& [interval, configurations] : voter_periods_.at(slot)) {
@@ -77,7 +92,8 @@ Duration ExpiryTolerance::ComputeLostTime(SlotId slot, Interval lifetime) const 
       restart_delay =
           std::max(restart_delay,
                    ComputeDelayOfAllVoters(configuration, restarts_, lifetime, GetRestartDelay) +
-                       ComputeDelayOfAllVoters(configuration, reboots_, lifetime, GetRebootDelay));
+                       ComputeDelayOfAllVoters(OmitIsolatedVoter(configuration, lifetime), reboots_,
+                                               lifetime, GetRebootDelay));
     }
   }
   Duration lost_time = restart_delay;

@@ -30,6 +30,8 @@ class ExpiryTolerance {
   void RecordRestart(NodeId node, Interval downtime) { restarts_.emplace(node, downtime); }
   // A replica whose disk has lost data is not up to date, so it also counts as rebooted.
   void RecordReboot(NodeId node, Interval downtime) { reboots_.emplace(node, downtime); }
+  // Other nodes rebooted at `time`, while `node` was cut off. It lacks their last writes.
+  void RecordIsolationAtReboot(NodeId node, Instant time) { isolation_times_.emplace(node, time); }
   // Requires: `time` does not decrease between calls.
   void RecordVoters(Instant time, SlotId slot, const protocol::SlotAssignment& assignment);
 
@@ -51,12 +53,16 @@ class ExpiryTolerance {
 
   // Returns when a key that expires at `expiry_time` has been deleted, even if nobody reads it.
   Instant ComputeDeletionTime(Instant expiry_time) const;
+  // Returns `configuration` without the one voter, if any, that lacks the last writes of a reboot.
+  protocol::Configuration OmitIsolatedVoter(protocol::Configuration configuration,
+                                            Interval lifetime) const;
   Duration ComputeLostTime(SlotId slot, Interval lifetime) const;
 
   bool has_clock_drift_ = false;
   std::vector<Fault> faults_;
   Downtimes restarts_;
   Downtimes reboots_;
+  std::multimap<NodeId, Instant> isolation_times_;
   std::map<SlotId, std::vector<VoterPeriod>> voter_periods_;
 };
 
