@@ -183,6 +183,7 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 
 ### measurements/cluster
 
+- [The tests that 0.4.0 loosened or deleted](measurements/cluster/audit-of-weakened-tests.md)
 - [Baseline](measurements/cluster/baseline.md)
 - [The bounded rate of 0.4.0, and variants that did not raise it](measurements/cluster/bounded-rate-0.4.0.md)
 - [Checks of the final code](measurements/cluster/checks-of-the-final-code.md)
@@ -626,6 +627,7 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [Two fault tests failed while their machine was being suspended](bugs/tooling/fault-tests-assume-a-steady-wall-clock.md)
 - [The fixture of 0.4.0 passed only in the boot that wrote it](bugs/tooling/fixture-expects-the-boot-that-wrote-it.md)
 - [A test ran `force-recover` before all nodes had rejoined](bugs/tooling/forced-recovery-test-raced-with-a-rejoin.md)
+- [The simulator rejected a late expiry that the manual documents](bugs/tooling/fork-check-omits-a-documented-delay.md)
 - [`/health` said `ok` on a node without a slot map](bugs/tooling/health-passes-without-a-slot-map.md)
 - [The ioredis test program sometimes never exited](bugs/tooling/ioredis-test-never-exits.md)
 - [`slotkv local` on a copied directory controlled the original's processes](bugs/tooling/local-copy-controls-original.md)

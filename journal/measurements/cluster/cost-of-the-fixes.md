@@ -38,3 +38,18 @@ Every run exited with status 0, and none had a failed key or dropped batch at it
 | Update p99, ms | 15.1 (14.5-15.3) | 14.6 (14.5-16.5) | 0.97 |
 
 The ranges overlap in every row.
+
+## After the further fixes
+
+`1f90c307` adds the fixes of imports, resends, background work and the control plane. The method was the same, on another machine, and no run had a failed key or dropped batch.
+
+| Run | Commit | Bounded rate | Peak | Batch p99, us | Batch p99.99, us | Update p99, ms | Steal time, s |
+|---|---|---|---|---|---|---|---|
+| 1 | `d1dd217` | 487.8 | 870 | 537 | 3,621 | 19.4 | 14.3 |
+| 2 | `1f90c307` | 492.1 | 695 | 537 | 1,868 | 18.4 | 6.0 |
+| 3 | `d1dd217` | 512.7 | 740 | 444 | 1,466 | 16.5 | 7.2 |
+| 4 | `1f90c307` | 520.6 | 797 | 315 | 668 | 14.4 | 0.3 |
+| 5 | `d1dd217` | 525.9 | 957 | 383 | 1,343 | 14.2 | 0.3 |
+| 6 | `1f90c307` | 552.8 | 887 | 377 | 1,343 | 15.6 | 0.2 |
+
+The medians of the bounded rate are 513 and 521, and those of the peak 870 and 797; all ranges overlap. The rate rose with every run, and the host was busy in the first three, which favored the later commit. A cost of a few percent is again not excluded.

@@ -1,56 +1,54 @@
 # The state of the bugs of 0.4.0
 
-Independent model testers wrote 129 scripts that break a promise on 0.4.0, and a review listed 84 older bugs. The [README](../../../README.md#known-issues) has what is open. This entry says what was run, and what was not.
+Independent model testers wrote 129 scripts that break a promise on 0.4.0, and a review listed 84 older bugs. The [README](../../../README.md#known-issues) has what is open. This entry says what was run, and what was not. The [audit of the tests](audit-of-weakened-tests.md) has its own.
 
 ## The scripts
 
-| Group | Result | Run on |
+| Group | Result | Last run |
 |---|---|---|
-| Lost data, 28 | All hold. Testers of the fixes then found [six more repetitions of imports](../../bugs/tables/import-repetitions-that-remain.md), five of which lose data. | 6581b23a, once each |
-| Wrong answers, 22 | 20 hold. ioredis still reorders after a kill. The fix of reordered redirects was [undone](../../bugs/frontend/redirect-reorders-asynchronous-writes.md). | The same |
-| Crashes and security, 13 | All hold. The two races were not repeated on busy processors. | The same |
-| Outages, 48 | 29 held after their fix, and one more holds in some runs. 18 are open. | Mostly once, right after each fix |
-| Other promises, 18 | 17 hold. `SLOWLOG` still omits forwarded commands. | 12 on 6581b23a, the rest after their fix |
+| Lost data, 28 | All hold. | 2a234aed, once each |
+| Wrong answers, 22 | 19 hold, and one now gets an error instead of a missed slot. ioredis still reorders after a kill, and redirects [reorder](../../bugs/frontend/redirect-reorders-asynchronous-writes.md). | The same |
+| Crashes and security, 13 | 11 hold. Two repeat a finished import or restore, which now needs `--restart`. | The same |
+| Outages, 48 | 40 held after their fix, and 8 are open or only narrowed. | Mostly once, right after each fix |
+| Other promises, 18 | All held. | After each fix |
+| Earlier bugs, 130 | Of the 93 outside RESP, bulk commands and backups, 92 hold. `verify_ignores_expiry` did not settle in its set-up, on a busy machine. | 3fff686c |
 
-Three scripts were ported: two restore one dump twice, which now needs `--restart`, and one had to accept the error that replaces a missed slot. The harnesses speak version 3 of the batch protocol. A script that counts maps by their version no longer reaches its trigger, since versions now jump; one was ported for that.
+The harnesses speak version 3 of the batch protocol.
 
-Open outages, by what was done:
+## What is open, by what was done
 
 | State | Bugs |
 |---|---|
-| Tried and failed | A dump under load; a load balancer's idle reset; cluster clients after all addresses have changed (options only) |
-| Not reached | The three waits for the map's quorum; a returning voter; a long lineage; moved nodes; a get just after a crash; slow rebuilds; a busy slot's move; four errors of suspension; two limits of the index |
+| Argued to be impossible | A blind repetition of a drop; regenerated IDs; a killed export; foreign files on two nodes; a reused seed address; most of late expiry, early expiry and joint pauses; a resend from the middle of a pipeline; ioredis's order; the waits for two equal halves, the last two nodes and a power loss. Only the last three arguments have had a second reader. |
+| Tried and undone | Probes that let a slow client bypass a failover, which exposed it to joint pauses; the order of redirects; a load balancer's idle reset |
+| Wrong answers with a fix left to try | A slow pipeline after another one or a [stalled link](../../bugs/frontend/link-outage-looks-like-an-idle-client.md); a resend from another address; two cases of redirects; a paused leader's expiring put; a leader that replaces both followers; a second import that resets a time to live; batches whose rows began a later import |
+| Security, not tried | A node without the newest catalog; stalled handshakes; clients that stop reading; a forged priority of cuts |
+| Outages, not tried | Overload; no etcd; small packets; a corrupt last replica; a full file system; a larger disk; a slow link; the memory of a small node; dead primaries; an unreachable client port |
+| Costs of fixes | Racks of 3, 2 and 1 nodes after a power loss; a voter that returns empty during a catch-up; a repeated RESP bulk load; long parts of batches after a drop; equal rows after a rollback between two versions |
 
-Of the older bugs, these are fixed or narrowed: probes that closed a connection, repeated and paused imports, raw writes of row keys, the shrunk quorum set, the index hash, unknown outcomes for replaced versions, and a malformed seed. The rest were not reached. 17 of the 74 known issues have no test.
+11 of the 61 known issues have no test, and some others only a test that expects the behavior.
 
 ## Independent testing
 
-Ten model testers ran: three on 0.4.0, and seven on the fixes. Five recorded and checked histories, with about 8.8 million operations and 730 faults. None showed a lost or non-linearizable write in the core. They reported about 60 bugs, a third of them regressions from the fixes. **Every tester of a fix found a bug**, so the last fixes probably have more.
+The first fixes had ten model testers, who reported about 60 bugs. The later ones had eleven: three on the whole system, and eight on the fixes. They wrote up 36 finds, over a third of them regressions of a fix. Their recorded histories, with over 3 million checked operations, had no lost or non-linearizable write in the core. Neither had [one on 200 machines](where-the-time-goes.md).
 
-Changed tests were judged by reading. These verdicts are not yet acted on:
-
-| Test | Verdict |
-|---|---|
-| `test_condition_behind_unread_replies_is_refused_instead_of_probed` | It no longer covers a slow sender. |
-| `MapConfirmationTest` | It skips nothing now, but excuses any rollback of a history in which some confirmed map lost a majority's disks. |
-| `test_restart_on_a_slow_link_only_delays_calls` | It checks no answer if `wait-healthy` fails first. |
-| The two tests of repeated drops | They keep their checks of the data, but the repetition by name now fails by design. |
-| `ReservesSpaceForTheCatalog` | It is deliberately weaker for format 1. |
-| The resend guard's idle reset | One valid assertion was deleted with an undone fix. |
+**All but the last tester of a fix found a bug,** so the last fixes probably have more. No tester saw the follow-ups of the control plane (60ac5786 to da3720ae), of cuts (77c3147d) or of restored table IDs (2a234aed).
 
 ## Not tested
 
-- Most of the 130 scripts of earlier bugs. Those of bulk commands and backups held. A run of the RESP and clock ones was cut short; one failed in its set-up, because the slot map changed on the busy machine.
-- A soak, a history with 24 or more nodes, and a multi-threaded client through restarts under ThreadSanitizer.
-- Most new tests ran 20 times on a busy machine, but few on an idle one. Many new unit tests were not run without their fix; their scripts were.
-- The audit of the tests that 0.4.0 loosened is done only for the map confirmation, the pools, and the expected failures.
+- A soak of an hour. One of two short ones failed, because a dump exceeded 60 s on busy processors.
+- The 37 scripts of earlier RESP, bulk and backup bugs, except for 17 of RESP.
+- New tests ran 20 times beside load, with exceptions, and on an idle machine only in CI's rehearsals. About a dozen were not run without their fix; their bugs' scripts were.
 
 ## Leads
 
-- `restore-metadata --force` does not wait for running nodes; a stale seed might roll slots back. Six runs lost nothing.
-- If the required keys are flags, a reload of an empty configuration file removes the passwords. Seen once.
-- `systemctl reload` still checks every key. A saved `--server-option memory=` may override a later `--memory`.
-- `make_fx` records `EmbeddingBag`'s rows as constants.
-- `get_many` of a NumPy `S16` array should lose trailing zero bytes, and a Python scan should end silently after a timeout. Both only read.
-- Catalog changes once failed for 50 s after etcd had resumed.
-- A native scan once repeated 11,937 keys without a fault.
+- A rebuild, a dump and a busy slot's move on saturated processors: a dump reached 24% in 90 s, and one move held updates for 11.8 s.
+- The guard of raw writes to forgotten tables now spans only about eight restarts of the controller.
+- A node that has skipped a map may block opens while the second barrier waits for a slot.
+- 512 parts of a restore with about 470 bytes of table names should exceed the catalog's limit for jobs.
+- `drain` beside another down node exits with 1 although the node is drained, and waits indefinitely if its only receiver has died.
+- A dump's part that is killed around its publication leaves a file, or fails its repetition although the dump is complete.
+- Two cursors expired on large disks, perhaps after several restarts.
+- `RowwiseAdagrad` refuses a 16-bit row of 524,286 elements that fits with its state.
+- An impostor could falsify the warnings about etcd's members, since their probes verify no certificate.
+- `systemctl reload` still checks every key.

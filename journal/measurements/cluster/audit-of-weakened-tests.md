@@ -1,0 +1,66 @@
+# The tests that 0.4.0 loosened or deleted
+
+An independent model reviewer read the diffs of 0.4.0, and listed the changes that loosened or deleted a test, and the checks that could not fail. Model developers who had not made those changes then judged each. "Checked" means that an independent model tester also read the result.
+
+## Loosened
+
+| Test | Outcome |
+|---|---|
+| `test_equal_writes.py` retried until a round passed | Restored: one round without a retry. Checked. |
+| The stream checker accepted any duplicate put after any repair | Restored: only at the slot and sequence of a repair. Checked. |
+| A consumer's backlog had no total limit | Restored: 30 s and 3 s per MiB of a partition. Checked. |
+| `MapConfirmationTest` skipped histories that roll back | It excuses only the documented assumption, at most once in 20,000 histories. Checked. **The model lacks the two new rules of the quorum set.** |
+| `test_differential.py` avoided the resend guard | Restored: 1,000 commands from the first address follow the crash. Checked. |
+| The resend trial cut its link earlier with a small guard | Restored. Checked. |
+| The resend trial's global counter of probes | Unchanged: the trial has no other writer, so the counter's growth is that attempt's. |
+| `test_python_multi_table.py` | The count is exact without hedging, and bounded by the hedge budget with it. The 60 repetitions stay, since a late witness repeats a get by design. |
+| The harness awaited the slots instead of asserting them | Restored. |
+| `test_catalog.py` bounded the map only before a rejoin | Restored, with a constant bound. Checked. |
+| `test_node_sizes.py` allowed 68 MiB | Restored before the release. |
+| `frozen_clock_test.cc` expected `kNotFound` | The old test was wrong: its key is never written, and a refusal has another status. |
+| `data_nodes_test.cc`, `etcd_rollback_test.cc` | 3 s again. Checked. |
+| `slot_order_test.cc` waits 200 ms | **Not restored, and not judged.** |
+| The replication's `follower_read_test.cc` | Unchanged: the short waits tested messages that no longer exist. |
+| The client's `follower_read_test.cc` | Unchanged: "no request for 100 ms" contradicts hedging. `SlowLeaderThatSendsOtherRepliesIsNotReportedAsSilent` keeps its point. |
+| Sanitizer failures after a suspension; two excluded seeds | Both restored before the release. |
+| The soak abandoned slow dumps | Such a dump fails it again. **It failed one of its two short runs for that.** |
+| The recorder allows 500 ms of late expiry | Only for a key whose lifetime overlaps a fault. **That still exceeds the documented 0.3 s.** |
+
+## Deleted
+
+| Test | Outcome |
+|---|---|
+| A failover by half of the nodes | It is [unsafe for two equal halves](../../decisions/control/map-confirmation.md). `bug_half_of_the_nodes_fail` is a strict expected failure. |
+| A failover from an unreachable client port | **Not restored;** it is a known issue. |
+| 10,000 seeds for `refuse_forwarded_write_in_doubt` | Unchanged: the unit test catches it in every run. |
+| Expiry after a pause of all replicas | `test_write_during_a_pause_of_most_replicas_lives_its_time` covers it, and passes. |
+| A wrong clock during an upgrade | Added as `test_wrong_clock_at_upgrade.py`. |
+| The order of redirects, and refused scans | Back as strict expected failures. |
+
+## Could not fail
+
+| Check | Outcome |
+|---|---|
+| Pools hid a use after release | They poison it. |
+| No fault test ran under ThreadSanitizer | `test_shared_client.py` restarts nodes under both sanitizers. |
+| Expected failures were not strict | They are by default. Those that depend on timing say so. |
+| Missing prerequisites skipped in CI | They fail. A script that depends on timing still skips if it misses its trigger. |
+| Two disabled tests | Both run. |
+| The depth limit missed a second parser | [Fixed](../../bugs/security/nested-json-crashes-node.md). |
+
+## Verdicts on the tests of the fixes
+
+Testers found these replacements weaker than what they replaced, and they still are:
+
+| Test | What it lacks |
+|---|---|
+| The first get after a crash | No test times a get on real processes. |
+| The returning voter | Its tests check the rules, and measure no outage. |
+| Dumps, rebuilds and moves under load | Unit tests check the mechanisms. The timed scripts in `tests/reproductions` are not part of CI. |
+| Index limits | No test restarts and then replaces a node. |
+| `lose_pipeline()` | Its fault follows the last reply at once. `bug_link_outage_forgets_slow_pipeline` has the other case. |
+| `pipeline_order.js` | valkey-glide scans through a second client, since one client [hung](../../bugs/frontend/glide-deadlocks-in-a-scan.md) in 4 of 16 runs. I read the change too: it checks the same order and completeness. |
+| `test_table_of_another_cluster_with_an_equal_id_is_another_table` | Its old table now comes from the same dump. |
+| `test_move_fails_if_the_receiver_dies_and_keeps_its_votes` | It no longer covers an address that another node has taken. |
+
+Three tests pin a deliberately changed behavior: a rebuild's share of the disk, how long a matched pipeline lasts, and which racks may fail. A tester found the 0.4.0 fixture's new tolerance too loose; it now allows only later expiry times, and nobody has read that last version but me.
