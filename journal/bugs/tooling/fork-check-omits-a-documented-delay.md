@@ -10,4 +10,6 @@
 
 **Change.** The check omits one of three voters from that rule if it was cut off when the others lost their power. The product is unchanged, so this stays the known issue "Late expiry", whose line had omitted the case.
 
+An independent model tester agreed that the check was wrong. The new one is slightly looser than the manual, since it does not verify that the voter missed a write.
+
 In the same run, the search for `stream_asks_only_leader` had no hit: only 68 of its 10,000 seeds have its scenario. It now searches 100,000, and first hits at 10,932.

@@ -63,4 +63,4 @@ Testers found these replacements weaker than what they replaced, and they still 
 | `test_table_of_another_cluster_with_an_equal_id_is_another_table` | Its old table now comes from the same dump. |
 | `test_move_fails_if_the_receiver_dies_and_keeps_its_votes` | It no longer covers an address that another node has taken. |
 
-Three tests pin a deliberately changed behavior: a rebuild's share of the disk, how long a matched pipeline lasts, and which racks may fail. A tester found the 0.4.0 fixture's new tolerance too loose; it now allows only later expiry times, and nobody has read that last version but me.
+Three tests pin a deliberately changed behavior: a rebuild's share of the disk, how long a matched pipeline lasts, and which racks may fail. A tester found the 0.4.0 fixture's new tolerance too loose; it now allows only later expiry times, except for the rounding of 1 s in rewritten keys, which another tester noted.

@@ -21,18 +21,18 @@ The harnesses speak version 3 of the batch protocol.
 |---|---|
 | Argued to be impossible | A blind repetition of a drop; regenerated IDs; a killed export; foreign files on two nodes; a reused seed address; most of late expiry, early expiry and joint pauses; a resend from the middle of a pipeline; ioredis's order; the waits for two equal halves, the last two nodes and a power loss. Only the last three arguments have had a second reader. |
 | Tried and undone | Probes that let a slow client bypass a failover, which exposed it to joint pauses; the order of redirects; a load balancer's idle reset |
-| Wrong answers with a fix left to try | A slow pipeline after another one or a [stalled link](../../bugs/frontend/link-outage-looks-like-an-idle-client.md); a resend from another address; two cases of redirects; a paused leader's expiring put; a leader that replaces both followers; a second import that resets a time to live; batches whose rows began a later import |
+| Wrong answers with a fix left to try | A slow pipeline after another one or a [stalled link](../../bugs/frontend/link-outage-looks-like-an-idle-client.md); a pipeline beside many longer ones; a resend from another address; two cases of redirects; a paused leader's expiring put; a leader that replaces both followers; a second import that resets a time to live; batches whose rows began a later import |
 | Security, not tried | A node without the newest catalog; stalled handshakes; clients that stop reading; a forged priority of cuts |
 | Outages, not tried | Overload; no etcd; small packets; a corrupt last replica; a full file system; a larger disk; a slow link; the memory of a small node; dead primaries; an unreachable client port |
 | Costs of fixes | Racks of 3, 2 and 1 nodes after a power loss; a voter that returns empty during a catch-up; a repeated RESP bulk load; long parts of batches after a drop; equal rows after a rollback between two versions |
 
-11 of the 61 known issues have no test, and some others only a test that expects the behavior.
+11 of the 62 known issues have no test, and some others only a test that expects the behavior.
 
 ## Independent testing
 
-The first fixes had ten model testers, who reported about 60 bugs. The later ones had eleven: three on the whole system, and eight on the fixes. They wrote up 36 finds, over a third of them regressions of a fix. Their recorded histories, with over 3 million checked operations, had no lost or non-linearizable write in the core. Neither had [one on 200 machines](where-the-time-goes.md).
+The first fixes had ten model testers, who reported about 60 bugs. The later ones had eleven: three on the whole system, and eight on the fixes. They wrote up 37 finds, over a third of them regressions of a fix. Their recorded histories, with over 3 million checked operations, had no lost or non-linearizable write in the core. Neither had [one on 200 machines](where-the-time-goes.md).
 
-**All but the last tester of a fix found a bug,** so the last fixes probably have more. No tester saw the follow-ups of the control plane (60ac5786 to da3720ae), of cuts (77c3147d) or of restored table IDs (2a234aed).
+**Every tester of a fix found a bug,** so the last fixes probably have more. No tester saw the follow-ups of the control plane (60ac5786 to da3720ae), of cuts (77c3147d) or of restored table IDs (2a234aed).
 
 ## Not tested
 
