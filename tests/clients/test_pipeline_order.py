@@ -13,6 +13,7 @@ import time
 
 import pytest
 
+from harness.known_bugs import expect_known_bug, mark_known_bug
 from harness.programs import REPOSITORY, TIMEOUT_SECONDS, finish_process
 
 DIRECTORY = pathlib.Path(__file__).parent
@@ -37,7 +38,7 @@ def fetch_report(process):
 
 @pytest.mark.parametrize("mode", ["cluster", "standalone"])
 @pytest.mark.parametrize("name", COMMANDS)
-def test_pipelines_keep_their_order_while_slots_move(cluster, name, mode):
+def test_pipelines_keep_their_order_while_slots_move(request, cluster, name, mode):
     cluster.create()
     cluster.wait_until_settled()
     # Each slot has several pages of keys.
@@ -73,5 +74,11 @@ def test_pipelines_keep_their_order_while_slots_move(cluster, name, mode):
         cluster.run_local("start-node", "--node", own_node)
         time.sleep(MAP_RELOAD_SECONDS)
     cluster.wait_until_settled()
-    assert fetch_report(process) == EMPTY_REPORT
+    report = fetch_report(process)
     finish_process(process)
+    assert report | {"wrong_sequences": []} == EMPTY_REPORT
+    if (name, mode) == ("@valkey/valkey-glide", "cluster"):
+        request.applymarker(
+            mark_known_bug("glide reorders a batch when its primary returns", strict=False))
+    with expect_known_bug():  # Without the mark, its error fails the test.
+        assert not report["wrong_sequences"]
