@@ -401,6 +401,7 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [A failed resend was known only to its leader](bugs/frontend/failed-resend-is-known-only-to-its-leader.md)
 - [A write from before a pause of the clocks looked recent](bugs/frontend/frozen-receiver-looks-prompt.md)
 - [valkey-glide stops answering if a scan overlaps a redirect](bugs/frontend/glide-deadlocks-in-a-scan.md)
+- [Open: valkey-glide reorders a batch around a failure of its primary](bugs/frontend/glide-reorders-a-batch.md)
 - [One HTTP request crashed a node](bugs/frontend/http-range-header-overflows-the-stack.md)
 - [Open: a load balancer's idle timeout refuses every run of a periodic job](bugs/frontend/idle-reset-looks-like-a-lost-reply.md)
 - [Open: after a crash, ioredis runs a `SET` after the later `DEL`](bugs/frontend/ioredis-reorders-after-a-crash.md)

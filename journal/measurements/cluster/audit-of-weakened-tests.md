@@ -59,7 +59,7 @@ Testers found these replacements weaker than what they replaced, and they still 
 | Dumps, rebuilds and moves under load | Unit tests check the mechanisms. The timed scripts in `tests/reproductions` are not part of CI. |
 | Index limits | No test restarts and then replaces a node. |
 | `lose_pipeline()` | Its fault follows the last reply at once. `bug_link_outage_forgets_slow_pipeline` has the other case. |
-| `pipeline_order.js` | valkey-glide scans through a second client, since one client [hung](../../bugs/frontend/glide-deadlocks-in-a-scan.md) in 4 of 16 runs. I read the change too: it checks the same order and completeness. |
+| `pipeline_order.js` | valkey-glide scans through a second client, since one client [hung](../../bugs/frontend/glide-deadlocks-in-a-scan.md) in 4 of 16 runs. I read the change too: it checks the same order and completeness. The order in its last step is now an [expected failure](../../bugs/frontend/glide-reorders-a-batch.md) for that client. |
 | `test_table_of_another_cluster_with_an_equal_id_is_another_table` | Its old table now comes from the same dump. |
 | `test_move_fails_if_the_receiver_dies_and_keeps_its_votes` | It no longer covers an address that another node has taken. |
 

@@ -8,7 +8,7 @@ Independent model testers wrote 129 scripts that break a promise on 0.4.0, and a
 |---|---|---|
 | Lost data, 28 | All hold. | 2a234aed, once each |
 | Wrong answers, 22 | 19 hold, and one now gets an error instead of a missed slot. ioredis still reorders after a kill, and redirects [reorder](../../bugs/frontend/redirect-reorders-asynchronous-writes.md). | The same |
-| Crashes and security, 13 | 11 hold. Two repeat a finished import or restore, which now needs `--restart`. | The same |
+| Crashes and security, 13 | 11 hold. Two repeat a finished import or restore, which now needs `--restart`; they were not rerun with it. | The same |
 | Outages, 48 | 40 held after their fix, and 8 are open or only narrowed. | Mostly once, right after each fix |
 | Other promises, 18 | All held. | After each fix |
 | Earlier bugs, 130 | Of the 93 outside RESP, bulk commands and backups, 92 hold. `verify_ignores_expiry` did not settle in its set-up, on a busy machine. | 3fff686c |
@@ -21,12 +21,12 @@ The harnesses speak version 3 of the batch protocol.
 |---|---|
 | Argued to be impossible | A blind repetition of a drop; regenerated IDs; a killed export; foreign files on two nodes; a reused seed address; most of late expiry, early expiry and joint pauses; a resend from the middle of a pipeline; ioredis's order; the waits for two equal halves, the last two nodes and a power loss. Only the last three arguments have had a second reader. |
 | Tried and undone | Probes that let a slow client bypass a failover, which exposed it to joint pauses; the order of redirects; a load balancer's idle reset |
-| Wrong answers with a fix left to try | A slow pipeline after another one or a [stalled link](../../bugs/frontend/link-outage-looks-like-an-idle-client.md); a pipeline beside many longer ones; a resend from another address; two cases of redirects; a paused leader's expiring put; a leader that replaces both followers; a second import that resets a time to live; batches whose rows began a later import |
+| Wrong answers with a fix left to try | A slow pipeline after another one or a [stalled link](../../bugs/frontend/link-outage-looks-like-an-idle-client.md); a pipeline beside many longer ones; [the batches of valkey-glide](../../bugs/frontend/glide-reorders-a-batch.md); a resend from another address; two cases of redirects; a paused leader's expiring put; a leader that replaces both followers; a second import that resets a time to live; batches whose rows began a later import |
 | Security, not tried | A node without the newest catalog; stalled handshakes; clients that stop reading; a forged priority of cuts |
 | Outages, not tried | Overload; no etcd; small packets; a corrupt last replica; a full file system; a larger disk; a slow link; the memory of a small node; dead primaries; an unreachable client port |
 | Costs of fixes | Racks of 3, 2 and 1 nodes after a power loss; a voter that returns empty during a catch-up; a repeated RESP bulk load; long parts of batches after a drop; equal rows after a rollback between two versions |
 
-11 of the 62 known issues have no test, and some others only a test that expects the behavior.
+11 of the 63 known issues have no test, and some others only a test that expects the behavior.
 
 ## Independent testing
 
