@@ -56,7 +56,7 @@ TEST_F(SlotOrderTest, FencesOfManyBatchConnectionsStayNearTheBudget) {
   std::vector<protocol::Mutation> puts(keys.size());
   for (size_t index = 0; index < keys.size(); ++index) puts[index].key = keys[index];
   for (int index = 0; index < kClientCount; ++index) Connect().Send(EncodeWrites(1, puts));
-  world_.RunFor(200ms);
+  world_.RunFor(100ms);
   TestClient& client = Connect();
   client.Send(EncodeWrites(1, puts));
   EXPECT_EQ(client.ReadResults(1, puts.size())[puts.size() - 1].status, KeyStatus::kOk);
