@@ -13,7 +13,6 @@ import time
 
 import pytest
 
-from harness.known_bugs import expect_known_bug, mark_known_bug
 from harness.programs import REPOSITORY, TIMEOUT_SECONDS, finish_process
 
 DIRECTORY = pathlib.Path(__file__).parent
@@ -38,7 +37,7 @@ def fetch_report(process):
 
 @pytest.mark.parametrize("mode", ["cluster", "standalone"])
 @pytest.mark.parametrize("name", COMMANDS)
-def test_pipelines_keep_their_order_while_slots_move(request, cluster, name, mode):
+def test_pipelines_keep_their_order_while_slots_move(cluster, name, mode):
     cluster.create()
     cluster.wait_until_settled()
     # Each slot has several pages of keys.
@@ -76,9 +75,4 @@ def test_pipelines_keep_their_order_while_slots_move(request, cluster, name, mod
     cluster.wait_until_settled()
     report = fetch_report(process)
     finish_process(process)
-    assert report | {"wrong_sequences": []} == EMPTY_REPORT
-    if (name, mode) == ("@valkey/valkey-glide", "cluster"):
-        request.applymarker(
-            mark_known_bug("glide reorders a batch when its primary returns", strict=False))
-    with expect_known_bug():  # Without the mark, its error fails the test.
-        assert not report["wrong_sequences"]
+    assert report == EMPTY_REPORT

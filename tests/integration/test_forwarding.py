@@ -31,11 +31,23 @@ def test_every_node_names_the_same_single_shard(shared_cluster):
     assert len(shards) == 1
 
 
-@pytest.mark.parametrize("name, node_count", [(None, 1), ("ioredis-cluster(refresher)", 3)])
+@pytest.mark.parametrize("name, node_count", [(None, 1), ("ioredis-cluster(refresher)", 2)])
 def test_client_that_reads_from_replicas_is_shown_none(shared_cluster, name, node_count):
     client = shared_cluster.connect_to_node(client_name=name)
     assert client.readonly()
     assert len(client.execute_command("CLUSTER", "SLOTS")[0][2:]) == node_count
+
+
+@pytest.mark.parametrize("command", [
+    "CLIENT SETNAME ioredis-cluster(refresher):application",
+    "CLIENT SETNAME glide_management_connection",
+    "CLIENT SETINFO LIB-NAME GlidePy",
+])
+def test_client_that_selects_random_nodes_is_shown_one_replica(shared_cluster, command):
+    client = shared_cluster.connect_to_node()
+    [shard] = client.execute_command("CLUSTER", "SLOTS")
+    assert client.execute_command(*command.split())
+    assert client.execute_command("CLUSTER", "SLOTS") == [shard[:-1]]
 
 
 @pytest.mark.smoke

@@ -1,13 +1,33 @@
-# Open: valkey-glide reorders a batch around a failure of its primary
+# valkey-glide and ioredis spread their commands over the replicas of a dead primary
 
-**Found by** a rehearsal of CI, on a quiet machine.
+**Found by** a rehearsal of CI, for glide. A model developer found the same in ioredis 5 while confirming the cause.
 
-**Symptom.** After its primary was killed and restarted, glide's cluster client got `OK`, null and 0 for a batch of `SET`, `GET` and `DEL` of one key, for about 30 rounds of each task. The key then exists after its `DEL`.
+**Symptom.** After its primary was killed, glide's cluster client got `OK`, null and 0 for a batch of `SET`, `GET` and `DEL` of one key. The key then
+exists after its `DEL`. With 14 copies of the test at once, it failed in 7 of 21 runs on the programs of 3fff686c, and 10 of 21 on those of f33a6554.
 
-**It is no regression of the later fixes.** With 14 copies of the test at once, it failed in 7 of 21 runs on the programs of 3fff686c, and 10 of 21 on those of f33a6554, always in the last step. Before the test scanned through a [second client](glide-deadlocks-in-a-scan.md), a quarter of its runs hung instead, which probably hid this.
+It was worse than that test showed. With default options and a client that was idle at the kill, about half of all sequences were wrong:
 
-**Cause, unconfirmed.** glide routes each command of a batch separately, and probably picks random nodes while it has no connection to the primary. Those forward the commands, so nothing orders them. Whether the failure or the return triggers it is not shown, since the last report can include both.
+| Client | Wrong of 100 | For how long |
+|---|---|---|
+| valkey-glide 2.6.2 | 46 to 63 | All 18 s until the primary returned |
+| ioredis 5.11.1 | 45 to 66 | Until the end of the run, also after the primary had returned |
+| ioredis 6.2.0 | 0 | |
 
-**Not tried.** An independent model reviewer noted that `UpdatePin()` pins no substitute while the old primary is still marked up, which allows an avoidable switch back. Log `CLUSTER SLOTS` during the test first.
+**Cause.** Without a connection to a slot's primary, both clients send each command to a random node of their map, and count on its `MOVED` to correct
+that map. Here both replicas forward the commands, so the client never learns anything, and two connections have no common order. ioredis 6.0 has the
+same code; 6.2 reloads its map instead.
 
-**Test.** `test_pipelines_keep_their_order_while_slots_move` expects wrong sequences only for this client, in its last step, and not strictly. The reviewer confirmed that scope. It excuses any wrong reply there, and should accept only those that a reordering explains.
+**A wrong guess.** A reviewer suspected that `UpdatePin()` lets the nodes disagree about the primary. The bug needs no reload of the map at all.
+
+**Fix.** These two libraries are shown one replica, so their random choice has one result. That node ranks next, and so becomes the primary.
+
+| Rejected | Defect |
+|---|---|
+| `MOVED` from a node that is not the primary | The new primary would run its share of a batch before the redirected share. |
+| No replica | A client whose only seed is its primary could not fail over. |
+
+**Cost.** If both nodes are gone before the client reloads its map, it depends on its seeds. With five nodes as seeds, glide survived that without a
+wrong sequence.
+
+**Tests.** `test_commands_keep_their_order_without_the_primary` fails without the fix, for both clients. `test_pipelines_keep_their_order_while_slots_move`
+lost its mark, and passed 21 of 21 runs with seven copies on four processors. A busy glide client also kept its order through six stops and six kills.

@@ -23,3 +23,31 @@ the node does not see them. So a bounded refusal only narrows the bug, and turns
 writes. It was not built. valkey-glide reorders concurrent commands before it sends them, so no server ever sees their order.
 
 **Test.** `bug_ioredis_reorders_after_restart` is expected to fail. A client keeps the order if it awaits a key's write before the next, or turns its retries off.
+
+## A second review
+
+Another model developer checked that argument against the client's source, and ran the script's load, with four kills per run:
+
+| Keys that survived their `DEL` | ioredis 5.11 | ioredis 6.2 |
+|---|---|---|
+| Valkey 9, three primaries with a replica each | 384 of 535,075 | 381 of 537,710 |
+| slotkv | 14 to 29 of about 170,000, in four runs | 0 of 201,313, and 0 of 175,340 |
+
+ioredis 6.2 queues new commands behind the resends while it has no primary, so with one shard it keeps its order.
+
+**The argument has a gap.** The two commands do not arrive alike. The `DEL` comes on a replica's connection, after `READONLY`, and the resent `SET` only once
+the client has reloaded its map. A write after `READONLY` therefore shows that the client has lost its primary.
+
+**Failed attempt.** A build refused those writes with `CLUSTERDOWN`, which ioredis retries after the resends. The script then passed three runs, but only because all
+of its tasks soon wait for a refused command. With a new key every millisecond, whatever the replies:
+
+| Build | Surviving keys per run |
+|---|---|
+| Unchanged | 29, 37 and 47 of about 12,500 |
+| With the refusal | 1, 1, 2 and 3 of about 19,500 |
+
+A refusal that is in flight when the new map arrives waits 100 ms, and newer commands pass it. Any retried refusal has such a last command. That narrows the bug for a
+busy client, but adds it for one that was idle at the failure, which now keeps its order. A standalone client with `readOnly: true` could not write at all. It was removed.
+
+With `UNAVAILABLE`, which ioredis does not retry, no key survived in three runs of the script. But a client that was idle at the failure then never reloads its map, and
+every write fails for good. Neither refusal orders a `GET`, which a client that prefers replicas sends on the same connection by right.

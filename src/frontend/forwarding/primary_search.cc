@@ -83,7 +83,7 @@ NodeId AdvancePrimarySearch(PendingRead& query) {
 }
 
 protocol::NodeList SelectShard(const PrimarySearch& search, const protocol::SlotMap& map,
-                               bool reads_from_replicas) {
+                               size_t max_replica_count) {
   protocol::NodeList nodes;
   for (size_t index = 0; index < search.candidate_count; ++index) {
     const NodeId node = search.candidates[index];
@@ -93,7 +93,7 @@ protocol::NodeList SelectShard(const PrimarySearch& search, const protocol::Slot
       nodes.push_back(node);
     }
   }
-  nodes.resize(std::min(nodes.size(), reads_from_replicas ? 1 : protocol::kReplicaCount));
+  nodes.resize(std::min(nodes.size(), 1 + max_replica_count));
   return nodes;
 }
 

@@ -61,10 +61,10 @@ PrimarySearch StartPrimarySearch(const protocol::SlotMap& map, NodeId self, uint
                                  TopologyFormat format);
 // Records the result of `query`, if it has one. Returns the next node to ask, or kNoNode.
 NodeId AdvancePrimarySearch(PendingRead& query);
-// Returns the primary, and up to two nodes that a client can ask for the map once that has failed.
-// A client that `reads_from_replicas` gets none, since its reads there would overtake its writes.
+// Returns the primary, and up to `max_replica_count` nodes that a client can ask for the map once
+// that has failed.
 protocol::NodeList SelectShard(const PrimarySearch& search, const protocol::SlotMap& map,
-                               bool reads_from_replicas);
+                               size_t max_replica_count);
 // Returns `primary`, and up to two nodes that follow it as primaries last. The asyncio client of
 // redis-py keeps the first role that it has seen for an address.
 protocol::NodeList SelectShardWithStableRoles(uint64_t source_id, const protocol::SlotMap& map,

@@ -31,15 +31,29 @@ KeyStatus ToKeyStatus(ReadStatus status) {
   return status == ReadStatus::kMoved ? KeyStatus::kMoved : KeyStatus::kUnavailable;
 }
 
+bool IsIoredisRefresher(const ClientState& client) {
+  return client.name.starts_with("ioredis-cluster(refresher)");
+}
+
 // In every mode, ioredis sends READONLY to a replica from which it loads the map.
 bool ReadsFromReplicas(const ClientState& client) {
-  return client.allows_follower_reads && !client.name.starts_with("ioredis-cluster(refresher)");
+  return client.allows_follower_reads && !IsIoredisRefresher(client);
+}
+
+// Commands keep their order only on one connection, so a client must have no choice of nodes.
+size_t GetMaxReplicaCount(const ClientState& client) {
+  if (ReadsFromReplicas(client)) return 0;
+  // Without a connection to the primary, these send each command to a random node of their map.
+  const bool selects_random_node = IsIoredisRefresher(client) ||
+                                   client.library_name.starts_with("Glide") ||
+                                   client.name == "glide_management_connection";
+  return selects_random_node ? 1 : protocol::kReplicaCount - 1;
 }
 
 void AddShardReply(const Core& core, const ClientState& client, const PrimarySearch& search,
                    RespWriter& writer) {
   const protocol::SlotMap& map = core.GetMap();
-  protocol::NodeList nodes = SelectShard(search, map, ReadsFromReplicas(client));
+  protocol::NodeList nodes = SelectShard(search, map, GetMaxReplicaCount(client));
   if (!nodes.empty() && search.format == TopologyFormat::kSlots && client.IsRedisPy()) {
     nodes = SelectShardWithStableRoles(search.source_id, map, nodes.front());
     if (ReadsFromReplicas(client)) return AddSlotsWithUnusedReplicas(map, nodes, writer);

@@ -1,0 +1,46 @@
+"""A cluster client is idle when its primary dies, and so has no cause to reload its map."""
+
+import pytest
+
+from harness.known_bugs import expect_known_bug, mark_known_bug
+from harness.programs import REPOSITORY, TIMEOUT_SECONDS, finish_process, wait_until
+from test_pipeline_order import DIRECTORY, fetch_report
+
+EMPTY_REPORT = {"errors": [], "wrong_sequences": []}
+
+
+def start_client_and_kill_its_primary(cluster, name):
+    """Returns the client's process and the ID of the dead node."""
+    cluster.create()
+    cluster.wait_until_settled()
+    primary = cluster.find_primary()
+    process = cluster.programs.start_process(
+        "node", DIRECTORY / "dead_primary_order.js", name, cluster.base_port + primary,
+        environment={"NODE_PATH": str(REPOSITORY / "build/clients/node_modules")})
+    assert fetch_report(process) == EMPTY_REPORT
+    cluster.seed = cluster.get_address((primary + 1) % 3)
+    cluster.kill_processes(primary)
+    wait_until(lambda: cluster.get_cluster_status()["nodes"][primary]["leaders"] == 0)
+    return process, primary
+
+
+@pytest.mark.parametrize("name", ["ioredis5", "ioredis6", "@valkey/valkey-glide"])
+def test_commands_keep_their_order_without_the_primary(cluster, name):
+    process, primary = start_client_and_kill_its_primary(cluster, name)
+    assert fetch_report(process) == EMPTY_REPORT
+    cluster.run_local("start-node", "--node", primary)
+    cluster.wait_until_settled()
+    assert fetch_report(process) == EMPTY_REPORT
+    finish_process(process)
+
+
+@pytest.mark.parametrize("name", [
+    pytest.param("ioredis5", marks=mark_known_bug("no reply makes the client reload its map")),
+    "ioredis6",
+])
+def test_ioredis_has_a_primary_to_scan(cluster, name):
+    process, _ = start_client_and_kill_its_primary(cluster, name)
+    assert fetch_report(process) == EMPTY_REPORT
+    primary_count = int(process.communicate(timeout=TIMEOUT_SECONDS)[0])
+    with expect_known_bug():
+        assert primary_count == 1
