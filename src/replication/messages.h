@@ -187,7 +187,8 @@ struct DigestMessage {
   ContentDigest committed;  // Both describe the log with which the sender has started.
   ContentDigest last;
   Incarnation verified_incarnation =
-      0;  // kDigestReply: that of the requester, if a digest matched.
+      0;                   // kDigestReply: that of the requester, if a digest matched.
+  uint64_t file_salt = 0;  // Of the sender's partition file.
 };
 
 struct HolderRequest {

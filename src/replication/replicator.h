@@ -27,9 +27,9 @@ class Replicator final : public WriteSink,
 
   // Takes over the slots of a recovered partition. Every partition's precedes the first map.
   void AddRecoveredSlots(const storage::RecoveryReport& report);
-  // Call it next, with RecoveryReport::unbound_slots, and queue no map until `on_done`.
-  void ComputeDigests(std::vector<SlotId> slots, Callback<void()> on_done) {
-    log_.content_verifier.ComputeDigests(std::move(slots), std::move(on_done));
+  // Call it next, and queue no map until `on_done`.
+  void ComputeDigests(const storage::RecoveryReport& report, Callback<void()> on_done) {
+    log_.content_verifier.ComputeDigests(report, std::move(on_done));
   }
 
   // Requires: versions increase, and each map names this process as its node's incarnation.

@@ -75,9 +75,8 @@ void ServingCore::FinishRecovery(size_t partition_index,
                   report->damage.ToString());
   }
   replicator_.AddRecoveredSlots(*report);
-  replicator_.ComputeDigests(std::move(report->unbound_slots), [this] {
-    loop_.Post(kControlLoop, [this] { listener_.OnPartitionRecovered(); });
-  });
+  replicator_.ComputeDigests(
+      *report, [this] { loop_.Post(kControlLoop, [this] { listener_.OnPartitionRecovered(); }); });
 }
 
 bool ServingCore::ConfirmClock(std::span<const NodeId> voters, Instant arrival_time) {

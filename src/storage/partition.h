@@ -106,6 +106,7 @@ struct RecoveryReport {
   std::vector<StoredClock> clocks;  // The last of each slot that has had one.
   // Those of `slots` whose log ends as in a file of format 1 or 2, which may be another cluster's.
   std::vector<SlotId> unbound_slots;
+  uint32_t file_salt = 0;  // Drawn when the file was created, so only its copies share it.
   // The request IDs of recently committed entries, in each slot's log order.
   std::vector<Request> recent_requests;
   // At least the timestamp of every other request that was ever committed or installed.

@@ -10,9 +10,11 @@ import subprocess
 import tarfile
 
 import pytest
+import redis.crc
 
+from harness.bulk import import_client_package
 from harness.known_bugs import expect_known_bug, mark_known_bug
-from harness.programs import MIB
+from harness.programs import MIB, wait_until
 from released_rows import build_rows, check_rows, extract_cluster, get_archive_path, write_rows
 
 pytestmark = pytest.mark.usefixtures("closed_archive_ports")
@@ -20,6 +22,7 @@ pytestmark = pytest.mark.usefixtures("closed_archive_ports")
 NODE = 2
 FOREIGN_FILE_ARCHIVE = pathlib.Path(__file__).parent / "foreign_files/0.2.0-short-keys.tar.xz"
 LATER_FOREIGN_FILE_ARCHIVE = FOREIGN_FILE_ARCHIVE.with_name("0.2.0-later-epochs.tar.xz")
+FOREIGN_PAIR_ARCHIVE = FOREIGN_FILE_ARCHIVE.with_name("0.2.0-two-nodes.tar.xz")
 STARTS = "the node starts"
 SETS_ASIDE = "the node starts after it has renamed partition-0.data"
 
@@ -217,17 +220,56 @@ def test_foreign_file_without_long_keys_is_not_served_after_the_upgrade(cluster)
     check_rows(cluster.connect_to_cluster(), build_rows("0.2.0"))
 
 
-@mark_known_bug("two equal foreign files have the bytes of two healthy replicas")
-def test_foreign_file_on_two_nodes_is_not_served_after_the_upgrade(cluster):
-    """The third node has lost its partitions, so none of its logs is the longest."""
+def start_with_foreign_files(cluster, members):
+    """Nodes 1 and 2 get `members`: each an archive and the name of a partition-0.data in it.
+
+    Node 0 has lost its partitions, so none of its logs is the longest.
+    """
     extract_cluster(cluster, "0.2.0")
     for path in cluster.get_data_directory(0).glob("partition-*.data"):
         path.unlink()
-    for node in (1, 2):
-        with tarfile.open(FOREIGN_FILE_ARCHIVE) as archive:
-            archive.extractall(cluster.get_data_directory(node))
-    cluster.run_local("start")
-    client = cluster.connect_to_cluster()
-    values = [client.get(key) for key in build_rows("0.2.0")]
+    for node, (archive_path, name) in enumerate(members, 1):
+        with (tarfile.open(archive_path) as archive,
+              open(cluster.get_data_directory(node) / "partition-0.data", "wb") as file):
+            shutil.copyfileobj(archive.extractfile(name), file)
+    start = cluster.programs.start_process("slotkv", "local", "start", "--directory",
+                                           cluster.directory)
+    log_paths = [cluster.get_data_directory(node).with_name("log") for node in range(3)]
+    wait_until(lambda: start.poll() is not None or any(
+        path.exists() and "does not serve" in path.read_text() for path in log_paths))
+    start.kill()
+
+
+def list_served_keys(cluster):
+    """Returns the short keys of the archives' first partition for which a get succeeds."""
+    keys = [key for key, value in build_rows("0.2.0").items()
+            if value and len(key) <= 16 and redis.crc.key_slot(key) % 2 == 0]
+    slotkv = import_client_package()
+    with slotkv.Client(cluster.seed, password="", timeout=5) as client:
+        try:
+            client.get_many(keys)
+        except slotkv.RequestError as error:
+            return [key for key, status in zip(keys, error.statuses)
+                    if status in (slotkv.Status.OK, slotkv.Status.NOT_FOUND)]
+    return keys
+
+
+def test_foreign_file_on_two_nodes_is_not_served_after_the_upgrade(cluster):
+    start_with_foreign_files(cluster, 2 * [(FOREIGN_FILE_ARCHIVE, "partition-0.data")])
+    assert list_served_keys(cluster) == []
+
+
+def test_long_keys_expose_all_slots_of_two_foreign_files(cluster):
+    """Each node gets the other's file, which it cannot tell from one of another cluster."""
+    start_with_foreign_files(cluster, [
+        (get_archive_path("0.2.0"), f"node-{node}/data/partition-0.data") for node in (2, 1)])
+    assert list_served_keys(cluster) == []
+
+
+@mark_known_bug("two files of another cluster with only short keys pass for two healthy replicas")
+def test_two_foreign_files_without_long_keys_are_not_served_after_the_upgrade(cluster):
+    start_with_foreign_files(cluster, [
+        (FOREIGN_PAIR_ARCHIVE, f"node-{node}/data/partition-0.data") for node in (1, 2)])
+    served_keys = list_served_keys(cluster)
     with expect_known_bug():
-        assert b"foreign" not in values
+        assert served_keys == []

@@ -37,7 +37,7 @@ The longer log may hold a commit whose second disk has been restored from an old
 
 ## What cannot be closed
 
-- Two nodes with the same foreign file have exactly the bytes of two healthy replicas.
+- Two nodes that have the files of two nodes of another cluster, without long keys, have exactly the bytes of two healthy replicas.
 - A foreign slot can equal this cluster's at one position, as two empty slots do, and have uncommitted entries after it. A healthy
   voter has the same bytes if it was killed before it learned of a commit. Dropping such entries would lose an acknowledged write whose
   other disk is lost.
@@ -47,7 +47,7 @@ The longer log may hold a commit whose second disk has been restored from an old
 The first start from format 1 or 2 reads every record once. That was not measured on a large directory. A node of the archive of 0.2.0, with 876
 keys in 16,384 slots, recovers in about 0.1 s. The process keeps 24 bytes for each position, plus a map entry for each slot. Format 3 pays nothing.
 
-A file of another node of the same cluster is no longer set aside as a whole. The scan finds keys that the index lacks, and those slots take copies.
+A file of another node of the same cluster is not set aside. If the scan finds a key that the index lacks, all of its slots take copies.
 
 ## Proof that two foreign files cannot be detected
 
@@ -66,4 +66,16 @@ Let cluster X and cluster Y have equal epochs, and let nodes 1 and 2 of X get Y'
 An algorithm sees only those bytes and messages, so one that is right on the right-hand side is wrong on the left. Only the last row leaves a choice: every upgrade could wait for all
 three replicas, and stop at a contradiction. That was not built. It makes one foreign file, and one node that is down, an outage, and leaves the other three rows.
 
-`test_foreign_file_on_two_nodes_is_not_served_after_the_upgrade` is expected to fail. Files of later formats name their directory, so only this one upgrade is affected.
+`test_two_foreign_files_without_long_keys_are_not_served_after_the_upgrade` is expected to fail. Files of later formats name their directory, so only this one upgrade is affected.
+
+## A second reader of that proof
+
+A model developer who had not written it compared each premise with the formats of 0.1.0 and 0.2.0. The proof had been taken to cover every foreign file on two nodes. It covers less:
+
+| Case | Verdict |
+|---|---|
+| One file, copied to two nodes | **A gap.** Each file has a random salt from its creation, so two healthy replicas never have equal bytes. This was the case of the test. [Fixed](../../bugs/storage/two-foreign-files-verify-each-other.md). |
+| Files with long keys in only some slots | **A gap.** One such key proves the whole file foreign, but only its own slot was refused. Fixed likewise. |
+| Two files of different nodes, with only short keys | The first three rows hold. The manifests, batches, frames and records have no node, incarnation or cluster, and the salt is recorded nowhere else. Owners and times of files change with every copy. |
+| A long key that is only in an unsealed segment | No evidence: recovery computes its digest anew. |
+| The last row, in which node 0 contradicts both | A choice, as the proof says. Both sides have equal bytes, so refusing would stop every upgrade with one foreign file, which 0.4.0 promises to rebuild. It would also help only if node 0 answered before the others had verified each other. |

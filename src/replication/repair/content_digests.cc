@@ -10,7 +10,7 @@ namespace {
 struct DigestScan {
   storage::Partition& partition;
   SlotId slot;
-  Callback<void(ContentDigests)> on_done;
+  Callback<void(std::optional<ContentDigests>)> on_done;
   uint64_t digest = 0;
   // For each key of an uncommitted entry: its share of `digest`, which is zero if it is absent.
   std::map<std::string, uint64_t, std::less<>> checksums;
@@ -38,8 +38,9 @@ void ContinueScan(std::unique_ptr<DigestScan> scan, storage::ScanCursor cursor) 
   const SlotId slot = scan->slot;
   auto on_read = [scan = std::move(scan)](const absl::Status& status, std::string_view puts,
                                           storage::ScanCursor next_cursor) mutable {
+    if (!status.ok()) return scan->on_done(ContentDigests{});
     // The index lacks a scanned key if the file's footers have digests of another secret.
-    if (!status.ok() || scan->partition.AddsKeys(scan->slot, puts)) return scan->on_done({});
+    if (scan->partition.AddsKeys(scan->slot, puts)) return scan->on_done(std::nullopt);
     for (ByteReader reader(puts); !reader.IsAtEnd();) {
       const protocol::Mutation put = protocol::ReadMutation(reader);
       const uint64_t checksum = ComputePutChecksum(put);
@@ -57,7 +58,7 @@ void ContinueScan(std::unique_ptr<DigestScan> scan, storage::ScanCursor cursor) 
 }  // namespace
 
 void ComputeContentDigests(storage::Partition& partition, SlotId slot,
-                           Callback<void(ContentDigests)> on_done) {
+                           Callback<void(std::optional<ContentDigests>)> on_done) {
   auto scan = std::make_unique<DigestScan>(DigestScan{partition, slot, std::move(on_done)});
   // This first pass only collects the keys of `checksums`.
   ApplyUncommittedEntries(*scan);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "base/checksum.h"
@@ -17,8 +18,9 @@ inline uint64_t ComputePutChecksum(const protocol::Mutation& put) {
 using ContentDigests = std::vector<ContentDigest>;
 
 // Reads every record of `slot`, which must not change meanwhile. `on_done` runs later, and gets no
-// digest if a record is corrupt or if a lookup of its key would miss it.
+// digest if a record is corrupt. It gets nullopt if a lookup of a stored key would miss it, which
+// proves that another data directory has written the partition's file.
 void ComputeContentDigests(storage::Partition& partition, SlotId slot,
-                           Callback<void(ContentDigests)> on_done);
+                           Callback<void(std::optional<ContentDigests>)> on_done);
 
 }  // namespace slotkv::replication

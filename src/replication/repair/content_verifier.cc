@@ -10,13 +10,6 @@ namespace {
 
 constexpr size_t kConcurrentScanCount = 8;
 
-// Without `digests`, both positions are zero.
-DigestMessage MakeDigestMessage(MessageType type, SlotId slot, const ContentDigests& digests) {
-  const MessageHeader header{.type = type, .slot = slot};
-  if (digests.empty()) return {header};
-  return {header, digests.front(), digests.back()};
-}
-
 // Returns whether both replicas have the same contents at the sender's commit position.
 bool MatchesAtCommit(const ContentDigests& digests, const DigestMessage& message) {
   return message.last.position.sequence > 0 &&
@@ -40,31 +33,53 @@ bool MatchesAtLaterPosition(const ContentDigests& digests, const DigestMessage& 
 
 }  // namespace
 
-void ContentVerifier::ComputeDigests(std::vector<SlotId> slots, Callback<void()> on_done) {
-  if (slots.empty()) return on_done();
-  const size_t slot_count = slots.size();
-  const auto queue =
-      std::make_shared<ScanQueue>(ScanQueue{std::move(slots), slot_count, std::move(on_done)});
+// Without digests, both positions are zero.
+DigestMessage ContentVerifier::MakeDigestMessage(MessageType type, SlotId slot,
+                                                 const SlotState& state) {
+  const MessageHeader header{.type = type, .slot = slot};
+  if (state.digests.empty()) return {header};
+  return {.header = header,
+          .committed = state.digests.front(),
+          .last = state.digests.back(),
+          .file_salt = state.file_salt};
+}
+
+void ContentVerifier::ComputeDigests(const storage::RecoveryReport& report,
+                                     Callback<void()> on_done) {
+  if (report.unbound_slots.empty()) return on_done();
+  for (const SlotId slot : report.unbound_slots) slots_[slot].file_salt = report.file_salt;
+  const auto queue = std::make_shared<ScanQueue>(
+      ScanQueue{.slots = report.unbound_slots, .on_done = std::move(on_done)});
   for (size_t count = 0; count < kConcurrentScanCount; ++count) StartNextScan(queue);
 }
 
 void ContentVerifier::StartNextScan(const std::shared_ptr<ScanQueue>& queue) {
-  if (queue->slots.empty()) return;
-  Replica& replica = core_.replicas.GetOrCreateReplica(queue->slots.back());
-  queue->slots.pop_back();
-  ComputeContentDigests(
-      replica.partition, replica.slot, [this, queue, &replica](ContentDigests digests) {
-        // The first leader of a slot can be alone with a log that has never had a key.
-        const bool is_unused = replica.GetLogState().committed.sequence == 0 && !digests.empty() &&
-                               std::ranges::none_of(digests, &ContentDigest::digest);
-        if (!is_unused) {
-          replica.SetVerified(false);
-          core_.sweeps.ScheduleRetry(replica);
-        }
-        slots_[replica.slot].digests = std::move(digests);
-        if (--queue->unfinished_count == 0) return queue->on_done();
-        StartNextScan(queue);
-      });
+  if (queue->started_count == queue->slots.size()) return;
+  const SlotId slot = queue->slots[queue->started_count++];
+  ComputeContentDigests(core_.replicas.GetOrCreateReplica(slot).partition, slot,
+                        [this, queue, slot](std::optional<ContentDigests> digests) {
+                          queue->is_file_foreign |= !digests;
+                          if (digests) slots_.at(slot).digests = *std::move(digests);
+                          if (++queue->finished_count == queue->slots.size()) {
+                            return FinishScans(*queue);
+                          }
+                          StartNextScan(queue);
+                        });
+}
+
+void ContentVerifier::FinishScans(ScanQueue& queue) {
+  for (const SlotId slot : queue.slots) {
+    Replica& replica = core_.replicas.GetOrCreateReplica(slot);
+    ContentDigests& digests = slots_.at(slot).digests;
+    // The first leader of a slot can be alone with a log that has never had a key.
+    const bool is_unused = replica.GetLogState().committed.sequence == 0 && !digests.empty() &&
+                           std::ranges::none_of(digests, &ContentDigest::digest);
+    if (is_unused) continue;
+    if (queue.is_file_foreign) digests.clear();
+    replica.SetVerified(false);
+    core_.sweeps.ScheduleRetry(replica);
+  }
+  queue.on_done();
 }
 
 void ContentVerifier::RequestDigests(Replica& replica) {
@@ -87,7 +102,7 @@ void ContentVerifier::RequestDigests(Replica& replica) {
   for (const NodeId node : nodes) {
     Peer* const peer = core_.peers.FindPeer(node, replica.slot);
     if (peer == nullptr || !peer->AdmitRetry(replica.slot, core_.host.GetTime())) continue;
-    SendMessage(*peer, MakeDigestMessage(MessageType::kDigestRequest, replica.slot, state.digests));
+    SendMessage(*peer, MakeDigestMessage(MessageType::kDigestRequest, replica.slot, state));
   }
 }
 
@@ -98,10 +113,11 @@ void ContentVerifier::HandleMessage(const io::PeerSender& sender, std::string_vi
   const auto entry = slots_.find(slot);
   SlotState empty_state;
   SlotState& state = entry == slots_.end() ? empty_state : entry->second;
-  bool is_verified = MatchesAtCommit(state.digests, message);
+  const bool is_other_file = message.file_salt != state.file_salt;
+  bool is_verified = is_other_file && MatchesAtCommit(state.digests, message);
   if (message.header.type == MessageType::kDigestRequest) {
-    DigestMessage reply = MakeDigestMessage(MessageType::kDigestReply, slot, state.digests);
-    if (is_verified || MatchesAtLaterPosition(state.digests, message)) {
+    DigestMessage reply = MakeDigestMessage(MessageType::kDigestReply, slot, state);
+    if (is_verified || (is_other_file && MatchesAtLaterPosition(state.digests, message))) {
       reply.verified_incarnation = sender.member.incarnation;
     }
     SendMessage(core_.peers.GetPeer({sender.member.node, sender.loop}), reply);

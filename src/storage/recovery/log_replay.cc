@@ -212,7 +212,8 @@ void LogReplay::Forget(const protocol::RequestId& request) {
 }
 
 RecoveryReport LogReplay::CreateReport() {
-  RecoveryReport report{.recent_requests = {requests_.begin(), requests_.end()},
+  RecoveryReport report{.file_salt = segments_.header.salt,
+                        .recent_requests = {requests_.begin(), requests_.end()},
                         .forgotten_timestamp_ms = std::max(forgotten_timestamp_ms_,
                                                            segments_.header.forgotten_timestamp_ms),
                         .unsettled_origins = std::move(unsettled_origins_)};

@@ -27,6 +27,7 @@ class ContentVerifierTest : public ScenarioFixture {
     for (const NodeId node : {0, 1, 2}) {
       FakeDisk disk = replaced_disks.contains(node) ? replaced_disks.at(node) : GetDisk(node);
       disk.is_unbound = true;
+      if (disk.file_salt == 0) disk.file_salt = node + 1;
       Restart(node, disk);
     }
     Heal();
@@ -73,6 +74,23 @@ TEST_F(ContentVerifierTest, ForeignReplicaAtTheSamePositionIsReplaced) {
   EXPECT_FALSE(Reconfigure({2, 0, 1}));
   EXPECT_EQ(Read(2, "k"), "unavailable");
   ASSERT_TRUE(Reconfigure({0, 1, 2}));
+  ASSERT_TRUE(Reconfigure({2, 0, 1}));
+  EXPECT_EQ(Read(2, "k"), "v1");
+}
+
+TEST_F(ContentVerifierTest, CopiesOfOneForeignFileDoNotOutvoteTheOwnReplica) {
+  FakeDisk foreign_disk = CreateForeignDisk(0);
+  foreign_disk.file_salt = 100;
+  UpgradeCluster({{1, foreign_disk}, {2, foreign_disk}});
+  EXPECT_FALSE(Reconfigure({1, 0, 2}));
+  EXPECT_EQ(Read(1, "k"), "unavailable");
+  EXPECT_EQ(GetDisk(0).contents.at("k"), "v1");
+}
+
+TEST_F(ContentVerifierTest, CopyOfAnotherVotersFileIsVerifiedByTheThird) {
+  FakeDisk disk = GetDisk(1);
+  disk.file_salt = 100;
+  UpgradeCluster({{1, disk}, {2, disk}});
   ASSERT_TRUE(Reconfigure({2, 0, 1}));
   EXPECT_EQ(Read(2, "k"), "v1");
 }

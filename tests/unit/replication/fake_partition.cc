@@ -74,7 +74,7 @@ void FakePartition::ReadCurrentPut(SlotId /*slot*/, std::string_view key,
 void FakePartition::Recover(storage::PartitionListener& listener,
                             Callback<void(absl::StatusOr<storage::RecoveryReport>)> on_done) {
   listener_ = &listener;
-  storage::RecoveryReport report{.clocks = disk_.clocks};
+  storage::RecoveryReport report{.clocks = disk_.clocks, .file_salt = disk_.file_salt};
   if (disk_.log.last.sequence > 0) report.slots.push_back(slot_);
   if (std::exchange(disk_.is_unbound, false)) report.unbound_slots = report.slots;
   on_done(report);

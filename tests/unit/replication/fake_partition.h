@@ -26,6 +26,7 @@ struct FakeDisk {
   std::vector<storage::StoredClock> clocks;             // At most one.
   bool has_corrupt_footer = false;
   bool is_unbound = false;  // Until the next recovery. See RecoveryReport::unbound_slots.
+  uint32_t file_salt = 0;
 };
 
 // Holds one slot in memory. Nothing becomes durable, and no callback runs, until the test asks.

@@ -73,7 +73,7 @@ class ScriptedCluster::Process final : public ReplicatorHost {
       bool has_digests = false;
       fake->Recover(replicator, [&](auto report) {
         replicator.AddRecoveredSlots(*report);
-        replicator.ComputeDigests(report->unbound_slots, [&] { has_digests = true; });
+        replicator.ComputeDigests(*report, [&] { has_digests = true; });
       });
       while (!has_digests) fake->RunCallbacks();
     }
