@@ -28,7 +28,7 @@ Only the second was built. The others were reasoned about.
 Without a cut, a write pays one load of a read-mostly cache line. The records take 128 KiB per node, which the memory budget counts.
 Deletes of expired keys pass a hold, because a lookup can wait for one. Such a key is in the cut with a time that has passed.
 
-The node issues the token. With an ID from the client, a delayed duplicate of a hold could start that cut again after it had expired, and its release would succeed.
+The node issues the token, which is [random](../../bugs/security/guessed-token-releases-a-cut.md). With an ID from the client, a delayed duplicate of a hold could start that cut again after it had expired, and its release would succeed.
 
 ## Wrong guesses
 
@@ -38,7 +38,7 @@ The node issues the token. With an ID from the client, a delayed duplicate of a 
 ## What remains
 
 - A node that is always over about 10 ms late fails every attempt under writes. No design that limits waits to 20 ms and trusts no clock avoids that for every delay; see below.
-- A node has one cut at a time. [The longest wait goes first](../../bugs/backups/continuous-cuts-starve-others.md), and nodes believe the wait that a client states.
+- A node has one cut at a time. [The longest wait goes first](../../bugs/backups/continuous-cuts-starve-others.md), and nodes believe a long wait only among the clients of one credential and address.
 
 ## Why a late node cannot be tolerated
 

@@ -65,8 +65,9 @@ void AppendPosition(StreamOperation& operation, protocol::PositionQuery query) {
       .recovery_epoch = assignment.recovery_epoch};
   std::ranges::transform(assignment.active.voters, position.voters.begin(), &Member::node);
   if (needs_leader && header.argument != 0) {
-    const std::optional<LogPosition> cut_position = gate.GetCutGate().FindPosition(
-        GetCutSerial(core, header.argument), slot, position.committed);
+    const replication::CutGate& cut_gate = gate.GetCutGate();
+    const std::optional<LogPosition> cut_position =
+        cut_gate.FindPosition(cut_gate.FindSerial(header.argument), slot, position.committed);
     position.is_cut_void = cut_position ? 0 : 1;
     position.committed = cut_position.value_or(LogPosition{});
   }
@@ -203,15 +204,6 @@ void SendToOwner(StreamOperation& operation, Core& sender) {
   }
   operation.owner = &GetOwner(sender, slot);
   sender.GetLoop().Send(operation.owner->GetLoop().GetIndex(), operation);
-}
-
-uint64_t MakeCutToken(Core& core, replication::CutGate::Serial serial) {
-  return core.GetScanPath().GetOrderId() << 31 | serial;
-}
-
-replication::CutGate::Serial GetCutSerial(Core& core, uint64_t token) {
-  const replication::CutGate::Serial serial = token & INT32_MAX;
-  return token == MakeCutToken(core, serial) ? serial : 0;
 }
 
 }  // namespace slotkv::frontend

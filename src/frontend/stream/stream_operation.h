@@ -34,9 +34,4 @@ struct StreamOperation final : Operation, io::Task {
 // Sends `operation` from `sender` to the owner core of its next step. Threads: `sender`.
 void SendToOwner(StreamOperation& operation, Core& sender);
 
-// A token is valid only at the process that has issued it.
-uint64_t MakeCutToken(Core& core, replication::CutGate::Serial serial);
-// Returns zero for a token of another process.
-replication::CutGate::Serial GetCutSerial(Core& core, uint64_t token);
-
 }  // namespace slotkv::frontend

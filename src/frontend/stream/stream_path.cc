@@ -1,5 +1,6 @@
 #include "frontend/stream/stream_path.h"
 
+#include "base/checksum.h"
 #include "base/instrumentation.h"
 #include "frontend/core.h"
 #include "io/loop/scheduler.h"
@@ -46,7 +47,7 @@ StreamOperation* StreamPath::StartItem(RequestContext& context, std::string_view
   context.ChargeOperation(operation, operation.GetMemoryBytes(), /*is_held=*/false);
   if (operation.item.ControlsCut()) {
     // Writes wait for this round trip, so it bypasses the queue.
-    AppendFixed(operation.result, ControlCut(operation.item.header));
+    AppendFixed(operation.result, ControlCut(operation.item.header, context.GetClient()));
     ++running_count_;
     core_.GetLoop().Send(core_.GetLoop().GetIndex(), operation);
   } else {
@@ -66,15 +67,17 @@ void StreamPath::RunInBackground(Callback<void()> step) {
   timer_->StartIfInactive({});
 }
 
-uint64_t StreamPath::ControlCut(const protocol::StreamItemHeader& header) {
+uint64_t StreamPath::ControlCut(const protocol::StreamItemHeader& header,
+                                const ClientState& client) {
   replication::CutGate& gate = core_.GetNode().context.read_gate.GetCutGate();
   const Instant now = core_.GetLoop().GetTime();
   if (header.type == StreamItemType::kHoldWrites) {
-    const std::optional<replication::CutGate::Serial> serial =
-        gate.HoldWrites(now, header.argument);
-    return serial ? MakeCutToken(core_, *serial) : 0;
+    const replication::CutClaim claim{ComputeChecksum(client.identity.GetName()), client.source_id,
+                                      header.argument};
+    const uint64_t token = core_.GetLoop().GetRandom() | 1;
+    return gate.HoldWrites(now, core_.GetLoop().GetUnixTimeMs(), claim, token) ? token : 0;
   }
-  const replication::CutGate::Serial serial = GetCutSerial(core_, header.argument);
+  const replication::CutGate::Serial serial = gate.FindSerial(header.argument);
   if (header.type == StreamItemType::kReleaseWrites) {
     return gate.ReleaseWrites(serial, now) ? header.argument : 0;
   }

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "base/fifo_queue.h"
+#include "frontend/client_state.h"
 #include "frontend/stream/stream_operation.h"
 
 namespace slotkv::frontend {
@@ -26,7 +27,7 @@ class StreamPath {
 
  private:
   // Returns the token that is the result of `header`.
-  uint64_t ControlCut(const protocol::StreamItemHeader& header);
+  uint64_t ControlCut(const protocol::StreamItemHeader& header, const ClientState& client);
   void QueueOperation(StreamOperation& operation);
   void RunQueuedWork();
   void DispatchOperation(StreamOperation& operation);

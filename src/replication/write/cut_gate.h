@@ -14,17 +14,26 @@
 
 namespace slotkv::replication {
 
-// It has one cut at a time, which a *serial* identifies.
+// Who asks for a hold. The node knows the two IDs, which are equal on all nodes.
+struct CutClaim {
+  uint64_t credential_id = 0;
+  uint64_t source_id = 0;
+  uint64_t wait_ns = 0;  // For how long the client says that it has tried.
+};
+
+// It has one cut at a time, which a *serial* identifies. Its client knows it by a secret *token*,
+// since a release by anybody else would make the cut wrong.
 class CutGate {
  public:
   using Serial = uint32_t;  // Not zero.
   static constexpr size_t kMemoryBytes = kSlotCount * sizeof(uint64_t);
 
-  // Threads: any, for these three.
-  // Returns nullopt if another cut is in progress, the previous hold is too recent, or a client
-  // with a higher `priority` has recently asked and not yet released a hold. All nodes therefore
-  // prefer the same client.
-  std::optional<Serial> HoldWrites(Instant now, uint64_t priority);
+  // Threads: any, for these four.
+  // Returns false if another cut is in progress, the previous hold is too recent, or a client with
+  // a stronger claim has recently asked and not yet released a hold. All nodes therefore prefer the
+  // same client. `unix_time_ms` affects only that preference. Requires: `token` is random.
+  bool HoldWrites(Instant now, uint64_t unix_time_ms, const CutClaim& claim, uint64_t token);
+  Serial FindSerial(uint64_t token) const;  // Returns zero unless `token` is the last hold's.
   // Returns whether no write was admitted between the hold and the first such call.
   bool ReleaseWrites(Serial serial, Instant now);
   void EndCut(Serial serial, Instant now);
@@ -62,10 +71,13 @@ class CutGate {
   std::atomic<Instant> hold_time_{Instant::min()};
   std::atomic<Instant> interval_end_time_{Instant::min()};  // Of the interval after the last hold.
   std::atomic<Instant> next_hold_time_{Instant::min()};
-  // A race between cores changes only which client is next.
-  std::atomic<uint64_t> holder_priority_{0};
-  std::atomic<uint64_t> min_priority_{0};
-  std::atomic<Instant> min_priority_end_time_{Instant::min()};
+  std::atomic<uint64_t> token_{0};  // Stored before `state_`.
+  // The strongest recent claim. A race between cores changes only which client is next.
+  std::atomic<uint64_t> claim_credential_id_{0};
+  std::atomic<uint64_t> claim_source_id_{0};
+  std::atomic<uint64_t> claim_wait_ns_{0};
+  std::atomic<Instant> claim_end_time_{Instant::min()};
+  std::atomic<Serial> claim_serial_{0};  // Of the hold that it has got, or zero.
   OnDemandArray<SlotRecord> records_{kSlotCount};
 };
 
