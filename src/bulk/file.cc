@@ -154,6 +154,14 @@ void File::Rename(const std::filesystem::path& path) {
   SyncParentDirectory(path);
 }
 
+void File::TryRemove() const noexcept {
+  try {
+    if (IsAtPath()) remove(path_);
+  } catch (const std::exception&) {
+    return;
+  }
+}
+
 void CheckOutputPath(const std::filesystem::path& path, bool should_overwrite) {
   const std::filesystem::file_status status = symlink_status(path);
   if (path.filename().empty() || path == "-" || (exists(status) && !is_regular_file(status))) {

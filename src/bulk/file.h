@@ -40,6 +40,7 @@ class File {
   // Durably renames the file, replacing `path`. Throws if another file has taken its name.
   // Requires: its contents are synced.
   void Rename(const std::filesystem::path& path);
+  void TryRemove() const noexcept;  // Unless another file has taken its name.
 
  private:
   class Lock;

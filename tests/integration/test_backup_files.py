@@ -1,5 +1,6 @@
 """`dump` and `export` change only their own files, and a chain of dumps omits nothing silently."""
 
+import contextlib
 import io
 import shutil
 import signal
@@ -43,8 +44,8 @@ def read_status(path, index):
     return heartbeat, stage, ready_id
 
 
-@pytest.mark.parametrize("suffix", ["checkpoint", "checkpoint.tmp", "partial", "spool", "cut",
-                                    "part0.status"])
+@pytest.mark.parametrize("suffix", ["checkpoint", "checkpoint.tmp", "partial", "spool",
+                                    "spool.tmp", "cut", "part0.status"])
 def test_dump_refuses_a_foreign_file_with_a_temporary_name(shared_cluster, tmp_path, suffix):
     write_values(shared_cluster, {b"key": b"value"})
     foreign_path = tmp_path / f"model.{suffix}"
@@ -159,6 +160,62 @@ def test_part_that_is_repeated_after_the_dump_is_complete(shared_cluster, tmp_pa
     assert (path.read_bytes() != manifest) == (case == "next dump")
     shared_cluster.run_cli("restore", "--check", path)
     assert len(list(tmp_path.iterdir())) == 3
+
+
+def dump_and_keep_files(cluster, path, part_count, other_paths=()):
+    """Leaves a complete dump with its spools, as a kill of all parts after the publication does."""
+    write_values(cluster, {b"key": b"value"})
+    kept_paths = [*other_paths, *(path.with_name(f"{path.name}{suffix}.spool")
+                                  for suffix in ("", ".part1")[:part_count])]
+    with contextlib.ExitStack() as stack:
+        files = [stack.enter_context(open(kept_path, "w+b")) for kept_path in kept_paths]
+        results = [finish_process(process) for process in [
+            start_part(cluster, path, index, part_count) for index in range(part_count)]]
+        for kept_path, file in zip(kept_paths, files):
+            kept_path.write_bytes(file.read())
+    return results[0]
+
+
+@pytest.mark.parametrize("part_count", [1, 2])
+def test_first_part_that_is_killed_after_the_publication_completes(shared_cluster, tmp_path,
+                                                                   part_count):
+    path = tmp_path / "all.dump"
+    first_result = dump_and_keep_files(shared_cluster, path, part_count)
+    manifest = path.read_bytes()
+    for other_flags in ([f"--part=0/{part_count}"], ["--part=0/3", "--resume"]):
+        assert "pass --overwrite" in get_error(shared_cluster, "dump", path, *other_flags)
+    results = [finish_process(start_part(shared_cluster, path, index, part_count, "--resume",
+                                         "--timeout=3")) for index in range(part_count)]
+    assert results[0].stdout == first_result.stdout
+    assert path.read_bytes() == manifest
+    assert len(list(tmp_path.iterdir())) == part_count
+    assert "pass --overwrite" in get_error(shared_cluster, "dump", path, f"--part=0/{part_count}",
+                                           "--resume")
+
+
+@pytest.mark.parametrize("is_other_part_waiting", [False, True])
+def test_overwriting_first_part_keeps_its_published_dump_only_for_a_waiting_part(
+        shared_cluster, tmp_path, is_other_part_waiting):
+    path = tmp_path / "all.dump"
+    status_path = tmp_path / "all.dump.part1.status"
+    dump_and_keep_files(shared_cluster, path, 2, [status_path] * is_other_part_waiting)
+    manifest = path.read_bytes()
+    flags = ["--resume", "--overwrite"]
+    if is_other_part_waiting:
+        finish_process(start_part(shared_cluster, path, 0, 2, "--timeout=3", *flags))
+    else:
+        dump_in_parts(shared_cluster, path, *flags)
+    assert (path.read_bytes() == manifest) == is_other_part_waiting
+    shared_cluster.run_cli("restore", "--check", path)
+
+
+def test_first_part_that_is_killed_before_the_publication_leaves_no_file(shared_cluster, tmp_path):
+    path = tmp_path / "all.dump"
+    dump_and_keep_files(shared_cluster, path, 2)
+    path.rename(tmp_path / "all.dump.partial")
+    dump_in_parts(shared_cluster, path, "--resume")
+    shared_cluster.run_cli("restore", "--check", path)
+    assert len(list(tmp_path.iterdir())) == 2
 
 
 @pytest.mark.parametrize("killed_index", range(3))

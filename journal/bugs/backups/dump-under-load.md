@@ -46,7 +46,3 @@ no longer fell back, but had reached only 24% after 90 s. A second such run was 
 In two runs of that soak, on a machine with a load average of over 100, one increment exceeded its 60 s under continuous faults, and two took 34 and 43 s. A trace showed two things. Each read that met an expired stream halved
 the pause, so one restart of the nodes left the scans 10 ms between sweeps for the rest of the dump. `SweepSchedule` now halves it once per sweep, and restores it after sweeps without an expiry; see `SweepScheduleTest`.
 Most of the time, however, went to searches of the logs after each fault, about 10 s each. Those are unchanged.
-
-## What remains
-
-The spool has every write until the cut, so it grows for as long as a caller of `start_dump` delays that. A dump fails with its cause if the catalog changes during every cut until the timeout.

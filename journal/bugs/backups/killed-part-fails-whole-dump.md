@@ -22,3 +22,16 @@ checkpoints and its rename, the other parts scan again.
 **Cost.** One more checkpoint per part, and one more sync of the directory.
 
 **Test.** `test_part_that_is_killed_after_the_cut_is_repeated_alone` in `tests/integration/test_backup_files.py`, for part 0, a part that has published and one that has not, and `test_part_that_is_repeated_after_the_dump_is_complete`.
+
+## Kills of part 0 around its rename
+
+**Found by** the same tester, as a lead. A model developer built both states from the files of a complete dump.
+
+| Killed | Symptom | Fix |
+|---|---|---|
+| After it had removed the checkpoints, before the rename | The other parts' published files stayed for ever, since nothing named them. | The next part 0 reads the manifest of its own partial file, and removes each named file whose part has no checkpoint for it. |
+| After the rename | Its repetition failed with "exists". With `--overwrite`, the other parts succeeded and part 0 timed out. | With `--resume`, it finds its spool's file ID in the output, cleans up and succeeds. |
+
+With `--overwrite`, the command may be the next day's. It therefore keeps the published dump only if part 1 still waits for it, and otherwise takes a new one. So does `start_dump`, whose caller chooses the cut.
+
+**Tests.** `test_first_part_that_is_killed_before_the_publication_leaves_no_file`, `test_first_part_that_is_killed_after_the_publication_completes` and `test_overwriting_first_part_keeps_its_published_dump_only_for_a_waiting_part`.

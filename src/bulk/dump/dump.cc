@@ -1,6 +1,7 @@
 #include "bulk/dump/dump.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/checksum.h"
 #include "base/instrumentation.h"
@@ -21,6 +22,39 @@ constexpr std::chrono::milliseconds kPollInterval(2);
 constexpr std::chrono::milliseconds kInterruptCheckInterval(50);
 constexpr std::chrono::milliseconds kCatalogCheckInterval(500);
 constexpr int kMaxCutCount = 100;
+
+void CountRecords(const SlotSummary& summary, bool is_increment, DumpResult& result) {
+  if (!summary.chain) return;
+  result.record_count += summary.chain->change_count + summary.chain->base_count.value_or(0);
+  if (summary.chain->base_count && is_increment) ++result.new_base_count;
+}
+
+// Returns the result of the dump, if an earlier run of this part 0 has published it and was then
+// interrupted.
+std::optional<DumpResult> ResolvePublishedDump(Client& client, const DumpOptions& options,
+                                               const DumpPlan& plan) {
+  const std::optional<StoredDump> dump = plan.FindPublishedOutput();
+  if (!dump) return std::nullopt;
+  StatusBoard board(client, options, plan.GetSourceId());
+  // With --overwrite, the run begins the next dump, unless the other parts still wait for this one.
+  if (options.should_overwrite &&
+      (options.part.count == 1 || board.ReadLastStatus(1).stage != kFinishing)) {
+    return std::nullopt;
+  }
+  const File lock = File::OpenLocked(options.path);  // That run may only be slow.
+  SyncParentDirectory(options.path);
+  DumpResult result;
+  for (SlotId slot = 0; slot < dump->GetManifest().slot_count; ++slot) {
+    CountRecords(dump->GetSummary(slot), options.previous_path.has_value(), result);
+  }
+  for (uint32_t index = 0; index < dump->GetPartCount(); ++index) {
+    result.byte_count += file_size(dump->GetPartPath(index));
+  }
+  options.reporter.on_notice("The dump is complete, with the cut of the interrupted run.");
+  board.RemoveFiles();
+  PartOutput::RemoveTemporaryFiles(options.path);
+  return result;
+}
 
 // If an earlier run of this part has published its file, waits for part 0. Returns the part's
 // result if the dump is then complete. If part 0 has abandoned that cut, the file becomes partial
@@ -45,7 +79,8 @@ std::optional<DumpResult> ResolvePublishedFile(Client& client, const DumpOptions
   if (!exists(path)) return std::nullopt;
   File file = File::OpenLocked(path);
   StatusBoard board(client, options, plan.GetSourceId());
-  const DumpResult result = board.GetOwnStatus().result = board.ReadOwnStatus().result;
+  const DumpResult result = board.GetOwnStatus().result =
+      board.ReadLastStatus(options.part.index).result;
   const PartStatus& first = board.GetWatchedStatuses().front();
   while (first.heartbeat == 0 || first.stage == kFinishing) {
     if (BatchAccess::GetTime(client) >= completion_time && board.HasFirstPartEnded() &&
@@ -232,7 +267,7 @@ class DumpRun {
       capture_.SelectTables(plan_.ReadCatalog().tables);
       catalog_check_time_ = GetTime() + kCatalogCheckInterval;
     }
-    if (!RunCaptureStep([this] { return capture_.Advance(); })) {
+    if (!RunCaptureStep([this] { return capture_.Advance(); }) && !CompactSpool()) {
       BatchAccess::SleepUntil(client_, GetTime() + kPollInterval);
     }
     status_.ready_id = capture_.GetReadyId();
@@ -240,7 +275,26 @@ class DumpRun {
     board_.ExchangeStatuses();
   }
 
+  // Bounds the spool while the cut is awaited. Returns false if no step is due.
+  bool CompactSpool() {
+    if (capture_.GetReadyId() == 0) return false;
+    if (output_.AdvanceCompaction([this] { SendHeartbeat(); })) {
+      first_part_heartbeats_.clear();
+      return true;
+    }
+    if (!output_.IsCompactionComplete()) return false;
+    // Part 0 publishes nothing while it takes a cut. The first two heartbeats may precede the end
+    // of the compaction. The third does not, and so neither does the next cut.
+    if (options_.part.index != 0) {
+      first_part_heartbeats_.insert(board_.GetWatchedStatuses().front().heartbeat);
+      if (first_part_heartbeats_.size() < 3) return false;
+    }
+    output_.CommitCompaction();
+    return true;
+  }
+
   bool CoverCut(const SharedCut& cut) {
+    output_.AbandonCompaction();
     SendHeartbeat();
     catalog_check_time_ = Instant::min();
     if (output_.GetTableIds() != cut.table_ids) return false;
@@ -271,10 +325,8 @@ class DumpRun {
     SendHeartbeat();
     if (options_.part.count > 1) output_.SaveCheckpoint();
     auto summaries = output_.ReduceChanges(cut.positions, [this] { SendHeartbeat(); });
-    for (const auto& [position, chain] : summaries) {
-      if (!chain) continue;
-      status_.result.record_count += chain->change_count + chain->base_count.value_or(0);
-      if (chain->base_count && options_.previous_path) ++status_.result.new_base_count;
+    for (const SlotSummary& summary : summaries) {
+      CountRecords(summary, options_.previous_path.has_value(), status_.result);
     }
     return summaries;
   }
@@ -301,6 +353,7 @@ class DumpRun {
   PartOutput output_;
   PartCapture capture_;
   PartStatus& status_ = board_.GetOwnStatus();
+  std::set<uint64_t> first_part_heartbeats_;  // Seen since the last step of the compaction.
   Instant catalog_check_time_ = Instant::min();
   Instant interrupt_check_time_ = Instant::min();
 };
@@ -309,6 +362,8 @@ class DumpRun {
 
 DumpResult ExecuteDump(Client& client, const DumpOptions& options) {
   const DumpPlan plan(client, options);
+  if (const auto result = ResolvePublishedDump(client, options, plan)) return *result;
+  plan.RemoveUnpublishedParts();
   for (DumpOptions run_options = options;; run_options.should_resume = true) {
     std::optional<DumpResult> result = ResolvePublishedFile(client, run_options, plan);
     if (!result) result = DumpRun(client, run_options, plan).Execute();

@@ -19,6 +19,7 @@ struct DumpOptions {
   bool should_overwrite = false;
   bool should_resume = false;
   double max_rate = std::numeric_limits<double>::infinity();  // In keys per second.
+  uint64_t min_compacted_spool_bytes = uint64_t{16} << 20;    // A smaller spool is not compacted.
 
   // Both are optional, and only part 0 calls them. `is_cut_due` is polled with whether all parts
   // are ready for the cut. If it is set, a dump that cannot cover its cut fails instead of taking a

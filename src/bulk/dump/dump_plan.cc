@@ -29,6 +29,15 @@ std::optional<StoredDump> TryOpenDump(const std::filesystem::path& path) {
   }
 }
 
+// Returns nullopt unless `path` is a finished file of part 0.
+std::optional<Manifest> TryReadManifest(const std::filesystem::path& path) {
+  try {
+    return ReadManifest(path);
+  } catch (const std::runtime_error&) {
+    return std::nullopt;
+  }
+}
+
 // Returns the other files in the directory of `dump` that have its header and its size.
 std::vector<std::filesystem::path> ListManifestCopies(const StoredDump& dump) {
   const std::filesystem::path path = absolute(dump.GetPath());
@@ -71,7 +80,7 @@ bool HasImportEnded(const protocol::CatalogReply& before, const protocol::Catalo
 DumpPlan::DumpPlan(Client& client, const DumpOptions& options)
     : client_(client), options_(options), table_references_(options.tables) {
   ValidatePart(options.part);
-  CheckOutputPath(options.path, options.should_overwrite || FindAcceptedFileId());
+  CheckOutputPath(options.path, /*should_overwrite=*/true);
   if (options.previous_path) {
     const Manifest& manifest = previous_.emplace(*options.previous_path).GetManifest();
     const std::optional<StoredDump> replaced = TryOpenDump(options.path);
@@ -93,6 +102,8 @@ DumpPlan::DumpPlan(Client& client, const DumpOptions& options)
     }
   }
   std::ranges::sort(table_references_);
+  CheckOutputPath(options.path,
+                  options.should_overwrite || FindAcceptedFileId() || FindPublishedOutput());
   if (HasSelection()) ReadCatalog();
 }
 
@@ -175,6 +186,41 @@ std::optional<uint64_t> DumpPlan::FindAcceptedFileId() const {
   if (options_.part.index == 0 || !is_regular_file(options_.path)) return std::nullopt;
   const auto file_id = PartOutput::ReadSpooledFileId(GetStem(options_.part.index));
   return file_id && IsPartOfOutput(*file_id) ? file_id : std::nullopt;
+}
+
+std::optional<StoredDump> DumpPlan::FindPublishedOutput() const {
+  // A caller that chooses the cut needs a new one.
+  if (options_.part.index != 0 || !options_.should_resume || options_.is_cut_due ||
+      !is_regular_file(options_.path)) {
+    return std::nullopt;
+  }
+  const std::optional<uint64_t> file_id = PartOutput::ReadSpooledFileId(options_.path);
+  std::optional<StoredDump> dump = file_id ? TryOpenDump(options_.path) : std::nullopt;
+  if (!dump || dump->GetDumpId() != file_id) return std::nullopt;
+  Manifest source = dump->GetManifest();
+  source.other_parts.clear();
+  source.last_row_table_id = 0;
+  source.tables.clear();
+  if (ComputeChecksum(EncodeRecord(source), dump->GetPartCount()) != GetSourceId()) {
+    return std::nullopt;
+  }
+  return dump;
+}
+
+void DumpPlan::RemoveUnpublishedParts() const {
+  const std::filesystem::path path = PartOutput::GetPartialPath(options_.path);
+  // The spool proves that the partial file is no dump of that name.
+  if (options_.part.index != 0 || !exists(path) || !PartOutput::ReadSpooledFileId(options_.path)) {
+    return;
+  }
+  const File lock = File::OpenLocked(path);  // A running part 0 is about to publish the manifest.
+  const std::vector<PartFile> parts = TryReadManifest(path).value_or(Manifest{}).other_parts;
+  for (uint32_t index = 1; index <= parts.size(); ++index) {
+    const uint64_t file_id = parts[index - 1].file_id;
+    // A part that still has its checkpoint continues with the file.
+    if (PartOutput::ReadFileId(GetStem(index)) == file_id || IsPartOfOutput(file_id)) continue;
+    remove(MakePartPath(options_.path, index, file_id));
+  }
 }
 
 std::vector<std::filesystem::path> DumpPlan::PrepareReplacement() const {

@@ -34,6 +34,12 @@ class DumpPlan {
   // Returns the ID of this part's file, if its last run was interrupted after part 0 had accepted
   // that file, and the dump is complete.
   std::optional<uint64_t> FindAcceptedFileId() const;
+  // Returns the output, if this is part 0 and resumes a run that was interrupted after publishing
+  // it.
+  std::optional<StoredDump> FindPublishedOutput() const;
+  // Removes the other parts' files that an interrupted part 0 had accepted for a manifest which it
+  // has not published. Their parts no longer know them.
+  void RemoveUnpublishedParts() const;
   // Checks that the dump may take its path. Returns those parts of the dump that has it which are
   // named after that path, unless a copy of its manifest in the same directory needs them.
   std::vector<std::filesystem::path> PrepareReplacement() const;

@@ -121,7 +121,8 @@ bool PartCapture::CoverCut(std::span<const StreamPosition> cut,
   const auto has_reached_cut = [&](const SlotCapture& capture) {
     const StreamPosition& cut_position = cut[capture.GetSlot()];
     return capture.position->epoch == cut_position.epoch &&
-           capture.position->sequence >= cut_position.sequence;
+           capture.position->sequence >= cut_position.sequence &&
+           capture.min_cut_sequence <= cut_position.sequence;
   };
   if (ready_id_ != 0 && std::ranges::all_of(output_.GetSlots(), has_reached_cut)) return true;
   ready_id_ = 0;
@@ -191,7 +192,7 @@ uint64_t PartCapture::ReadStreams() {
             "more parts, or free disk space on the nodes",
             item.cursor.slot, kMaxResetCount);
       }
-      PartOutput::ResetSlot(capture);
+      output_.ResetSlot(capture);
       has_reset = true;
     } else if (item.status == Status::kOk) {
       record_count += output_.AppendChanges(capture, item);

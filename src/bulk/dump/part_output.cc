@@ -15,10 +15,15 @@ namespace {
 
 constexpr std::string_view kPartialSuffix = ".partial";
 constexpr std::string_view kSpoolSuffix = ".spool";
+constexpr std::string_view kNewSpoolSuffix = ".spool.tmp";
 constexpr std::string_view kCheckpointSuffix = ".checkpoint";
 constexpr std::string_view kNewCheckpointSuffix = ".checkpoint.tmp";
 constexpr size_t kLocatorPayloadOffset = kLocatorOffset + kBlockHeaderBytes;
 constexpr size_t kPrefixBytes = kLocatorPayloadOffset + sizeof(uint64_t);
+
+bool MayBeSpool(const std::filesystem::path& path) {
+  return MayBeginWithBlock(ReadFilePrefix(path, kPrefixBytes), BlockType::kSpooledChunk);
+}
 
 // Throws unless a dump has written each temporary file that exists. Returns `stem`.
 const std::filesystem::path& CheckTemporaryFiles(const std::filesystem::path& stem) {
@@ -27,6 +32,8 @@ const std::filesystem::path& CheckTemporaryFiles(const std::filesystem::path& st
   const std::filesystem::path spool_path = AppendSuffix(stem, kSpoolSuffix);
   const std::string spool = ReadFilePrefix(spool_path, kPrefixBytes);
   if (!MayBeginWithBlock(spool, BlockType::kSpooledChunk)) ThrowForeignFile(spool_path);
+  const std::filesystem::path new_spool_path = AppendSuffix(stem, kNewSpoolSuffix);
+  if (!MayBeSpool(new_spool_path)) ThrowForeignFile(new_spool_path);
 
   const std::filesystem::path partial_path = AppendSuffix(stem, kPartialSuffix);
   const std::string partial = ReadFilePrefix(partial_path, kPrefixBytes);
@@ -51,10 +58,12 @@ void RestartBase(SlotCapture& capture) {
 PartOutput::PartOutput(const std::filesystem::path& stem, std::span<const SlotId> slots,
                        uint64_t source_id, const StoredDump* previous, const DumpOptions& options,
                        uint64_t new_file_id)
-    : checkpoint_path_(AppendSuffix(CheckTemporaryFiles(stem), kCheckpointSuffix)),
+    : stem_(CheckTemporaryFiles(stem)),
+      checkpoint_path_(AppendSuffix(stem, kCheckpointSuffix)),
       is_increment_(previous != nullptr),
       part_file_(AppendSuffix(stem, kPartialSuffix)),
-      spool_file_(AppendSuffix(stem, kSpoolSuffix)),
+      spool_(std::make_unique<SpoolFile>(AppendSuffix(stem, kSpoolSuffix))),
+      min_compacted_bytes_(options.min_compacted_spool_bytes),
       reporter_(options.reporter) {
   if (exists(checkpoint_path_)) {
     const std::optional<std::string> problem =
@@ -69,7 +78,7 @@ PartOutput::PartOutput(const std::filesystem::path& stem, std::span<const SlotId
     remove(checkpoint_path_);
   }
   BeginPartFile(part_file_, new_file_id);
-  spool_file_.Restart(new_file_id);
+  spool_->blocks.Restart(new_file_id);
   state_.source_id = source_id;
   for (const SlotId slot : slots) {
     SlotCapture& capture = state_.slots.emplace_back(SlotCapture{.scan_cursor = {slot}});
@@ -94,6 +103,10 @@ std::optional<uint64_t> PartOutput::ReadSpooledFileId(const std::filesystem::pat
   return BlockReader(path).GetFileId();
 }
 
+std::filesystem::path PartOutput::GetPartialPath(const std::filesystem::path& stem) {
+  return AppendSuffix(stem, kPartialSuffix);
+}
+
 void PartOutput::WithdrawFile(const std::filesystem::path& stem, File& file) {
   file.Rename(AppendSuffix(CheckTemporaryFiles(stem), kPartialSuffix));
 }
@@ -106,9 +119,8 @@ void PartOutput::RemoveCheckpoint(const std::filesystem::path& stem) {
 void PartOutput::RemoveTemporaryFiles(const std::filesystem::path& stem) {
   RemoveCheckpoint(stem);
   RemoveRecordFile(AppendSuffix(stem, kNewCheckpointSuffix));
-  const std::filesystem::path spool_path = AppendSuffix(stem, kSpoolSuffix);
-  if (MayBeginWithBlock(ReadFilePrefix(spool_path, kPrefixBytes), BlockType::kSpooledChunk)) {
-    remove(spool_path);
+  for (const std::string_view suffix : {kNewSpoolSuffix, kSpoolSuffix}) {
+    if (MayBeSpool(AppendSuffix(stem, suffix))) remove(AppendSuffix(stem, suffix));
   }
 }
 
@@ -129,7 +141,7 @@ bool PartOutput::SelectTables(std::vector<protocol::TableId> table_ids) {
       std::ranges::none_of(state_.slots, has_base);
   state_.table_ids = std::move(table_ids);
   if (has_rows || SLOTKV_PLANTED_BUG("new_version_keeps_base")) return false;
-  std::ranges::for_each(state_.slots, ResetSlot);
+  for (SlotCapture& capture : state_.slots) ResetSlot(capture);
   return true;
 }
 
@@ -159,27 +171,63 @@ uint64_t PartOutput::AppendPage(SlotCapture& capture, const ScanItem& page) {
 }
 
 uint64_t PartOutput::AppendChanges(SlotCapture& capture, const ChangeItem& item) {
-  const uint64_t previous_count = capture.spool.change_count;
+  std::vector<Record> changes;
   for (const Change& change : item.changes) {
-    if (!AdmitKey(change.key, change.value.has_value())) continue;
-    spool_chunks_.AppendRecord(change, capture.spool);
-    ++capture.spool.change_count;
+    if (AdmitKey(change.key, change.value.has_value())) changes.push_back(change);
   }
-  spool_chunks_.FinishChunk(capture.spool);
+  spool_->AppendChanges(changes, capture.spool);
+  if (compaction_ && !SLOTKV_PLANTED_BUG("compaction_omits_later_changes")) {
+    compaction_->AppendChanges(&capture - state_.slots.data(), changes);
+  }
   capture.position = StreamPosition::FromCursor(item.cursor);
-  return capture.spool.change_count - previous_count;
+  return changes.size();
 }
 
 void PartOutput::ResetSlot(SlotCapture& capture) {
+  AbandonCompaction();
   capture.position.reset();
+  capture.min_cut_sequence = 0;
   if (!SLOTKV_PLANTED_BUG("new_base_keeps_old_changes")) capture.spool = {};
   RestartBase(capture);
 }
 
+bool PartOutput::AdvanceCompaction(absl::FunctionRef<void()> on_chunk) {
+  if (IsCompactionComplete()) return false;
+  if (!compaction_) {
+    if (spool_->blocks.GetState().size < std::max(min_compacted_bytes_, 2 * compacted_bytes_)) {
+      return false;
+    }
+    spool_->blocks.Flush();
+    compaction_.emplace(spool_->blocks, AppendSuffix(CheckTemporaryFiles(stem_), kNewSpoolSuffix));
+  }
+  compaction_->AddSlot(state_.slots[compaction_->GetSlots().size()].spool, on_chunk);
+  return true;
+}
+
+bool PartOutput::IsCompactionComplete() const {
+  return compaction_ && compaction_->GetSlots().size() == state_.slots.size();
+}
+
+void PartOutput::CommitCompaction() {
+  SLOTKV_PROBE("dump.spool_is_compacted");
+  // Both spools have one file ID, so the checkpoint's offsets would pass for those of the new one.
+  RemoveCheckpoint(CheckTemporaryFiles(stem_));
+  SyncParentDirectory(checkpoint_path_);
+  std::unique_ptr<SpoolFile> new_spool = compaction_->ReplaceSpool();
+  for (size_t index = 0; index < state_.slots.size(); ++index) {
+    state_.slots[index].spool = compaction_->GetSlots()[index].chain;
+    state_.slots[index].min_cut_sequence = compaction_->GetSlots()[index].min_cut_sequence;
+  }
+  compaction_.reset();
+  spool_ = std::move(new_spool);
+  compacted_bytes_ = spool_->blocks.GetState().size;
+  SaveCheckpoint();
+}
+
 // After a power loss, the checkpoint may be an earlier one or damaged, and both are safe.
 void PartOutput::SaveCheckpoint() {
-  for (auto [file, synced_state] :
-       {std::pair(&part_file_, &state_.part_file), std::pair(&spool_file_, &state_.spool_file)}) {
+  for (auto [file, synced_state] : {std::pair(&part_file_, &state_.part_file),
+                                    std::pair(&spool_->blocks, &state_.spool_file)}) {
     if (std::exchange(*synced_state, file->GetState()).size != file->GetState().size) file->Sync();
   }
   const std::filesystem::path temporary_path = AppendSuffix(checkpoint_path_, ".tmp");
@@ -190,8 +238,8 @@ void PartOutput::SaveCheckpoint() {
 
 std::vector<SlotSummary> PartOutput::ReduceChanges(std::span<const StreamPosition> cut,
                                                    absl::FunctionRef<void()> on_chunk) {
-  spool_file_.Flush();
-  const auto spool = std::make_shared<BlockReader>(spool_file_.GetFile().GetPath());
+  spool_->blocks.Flush();
+  const auto spool = std::make_shared<BlockReader>(spool_->blocks.GetFile().GetPath());
   std::vector<SlotSummary> summaries;
   for (const SlotCapture& capture : state_.slots) {
     SlotSummary& summary = summaries.emplace_back(SlotSummary{cut[capture.GetSlot()]});
@@ -224,12 +272,12 @@ std::optional<std::string> PartOutput::LoadCheckpoint(std::span<const SlotId> sl
       !std::ranges::equal(state->slots, slots, {}, &SlotCapture::GetSlot)) {
     return "is of another cluster, or of a dump with other flags";
   }
-  if (!part_file_.CanResume(state->part_file) || !spool_file_.CanResume(state->spool_file)) {
+  if (!part_file_.CanResume(state->part_file) || !spool_->blocks.CanResume(state->spool_file)) {
     return "does not describe the partial files";
   }
   state_ = *std::move(state);
   part_file_.Resume(state_.part_file);
-  spool_file_.Resume(state_.spool_file);
+  spool_->blocks.Resume(state_.spool_file);
   return std::nullopt;
 }
 

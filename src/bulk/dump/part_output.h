@@ -3,6 +3,7 @@
 #include <absl/functional/function_ref.h>
 
 #include "bulk/dump/dump.h"
+#include "bulk/dump/spool_compaction.h"
 #include "bulk/format/manifest.h"
 #include "slotkv/scan.h"
 
@@ -11,9 +12,9 @@ namespace slotkv::bulk {
 // What one part has stored of a slot.
 //
 // Invariant: the base began after the stream's first `position`, and `spool` has every change from
-// there to `position`. So once the base is complete, the two give the slot's contents at any cut
-// that is taken later and that `position` has reached. Without a base, the previous dump's cut is
-// that first position.
+// there to `position`, except those overwritten by `min_cut_sequence`. So once the base is
+// complete, the two give the slot's contents at any cut that is taken later and lies between those
+// two. Without a base, the previous dump's cut is that first position.
 struct SlotCapture {
   static auto GetFields(auto& self) {
     return std::tie(self.position, self.scanned_prefix_count, self.scan_cursor.slot,
@@ -26,11 +27,13 @@ struct SlotCapture {
   ScanCursor scan_cursor;
   ChunkChain base;
   ChunkChain spool;
+  uint64_t min_cut_sequence = 0;  // Not stored: a resumed run covers only later cuts.
 };
 
 // The files of one part of a dump while it is written: STEM.partial has the bases, STEM.spool the
 // changes as they arrive, and STEM.checkpoint the state from which an interrupted run resumes.
-// Every method throws an error that names the cause.
+// STEM.spool.tmp is the next spool during a compaction. Every method throws an error that names the
+// cause.
 class PartOutput {
  public:
   // Locks the files, and refuses any that no dump has written. It resumes only from a checkpoint of
@@ -42,6 +45,7 @@ class PartOutput {
   static std::optional<uint64_t> ReadFileId(const std::filesystem::path& stem);
   // The same by the spool, which outlasts the checkpoint.
   static std::optional<uint64_t> ReadSpooledFileId(const std::filesystem::path& stem);
+  static std::filesystem::path GetPartialPath(const std::filesystem::path& stem);
   // Makes the published `file` the partial file of `stem` again.
   static void WithdrawFile(const std::filesystem::path& stem, File& file);
   static void RemoveCheckpoint(const std::filesystem::path& stem);
@@ -61,7 +65,16 @@ class PartOutput {
   // Each advances `capture`, and returns the count of the records that it has stored.
   uint64_t AppendPage(SlotCapture& capture, const ScanItem& page);
   uint64_t AppendChanges(SlotCapture& capture, const ChangeItem& item);
-  static void ResetSlot(SlotCapture& capture);  // It then needs a new base.
+  void ResetSlot(SlotCapture& capture);  // It then needs a new base.
+
+  // Compacts one more slot, once the spool has doubled since its last compaction. Returns false if
+  // none is due.
+  bool AdvanceCompaction(absl::FunctionRef<void()> on_chunk);
+  bool IsCompactionComplete() const;
+  // A cut that began before the compaction was complete may then be impossible to cover.
+  // Requires: IsCompactionComplete().
+  void CommitCompaction();
+  void AbandonCompaction() { compaction_.reset(); }
 
   void SaveCheckpoint();
   // Appends each key's last change up to `cut`, which is by slot, and returns the slots' summaries.
@@ -92,12 +105,15 @@ class PartOutput {
   // Returns whether the dump includes `key`. Reports the first reserved key that is put.
   bool AdmitKey(std::string_view key, bool is_put);
 
-  const std::filesystem::path checkpoint_path_;  // Its initializer checks all temporary files.
+  const std::filesystem::path stem_;  // Its initializer checks all temporary files.
+  const std::filesystem::path checkpoint_path_;
   const bool is_increment_;
   BlockWriter part_file_;
-  BlockWriter spool_file_;
+  std::unique_ptr<SpoolFile> spool_;
   ChunkWriter part_chunks_{part_file_, BlockType::kChunk};
-  ChunkWriter spool_chunks_{spool_file_, BlockType::kSpooledChunk};
+  std::optional<SpoolCompaction> compaction_;
+  const uint64_t min_compacted_bytes_;
+  uint64_t compacted_bytes_ = 0;  // The size of the spool after its last compaction.
   State state_;
   const Reporter& reporter_;
   bool has_reported_reserved_key_ = false;

@@ -24,15 +24,13 @@ StatusBoard::StatusBoard(Client& client, const DumpOptions& options, uint64_t so
   }
   for (uint32_t index = 0; index < options.part.count; ++index) {
     if ((index == 0) == (options.part.index == 0)) continue;
-    const PartStatus status =
-        ReadRecordFile<PartStatus>(GetStatusPath(index)).value_or(PartStatus{});
-    heartbeats_.push_back({index, status.heartbeat, BatchAccess::GetTime(client)});
+    heartbeats_.push_back({index, ReadLastStatus(index).heartbeat, BatchAccess::GetTime(client)});
   }
   watched_statuses_.resize(heartbeats_.size());
 }
 
-PartStatus StatusBoard::ReadOwnStatus() const {
-  return ReadRecordFile<PartStatus>(GetStatusPath(options_.part.index)).value_or(PartStatus{});
+PartStatus StatusBoard::ReadLastStatus(uint32_t part_index) const {
+  return ReadRecordFile<PartStatus>(GetStatusPath(part_index)).value_or(PartStatus{});
 }
 
 bool StatusBoard::HasFirstPartEnded() const { return !exists(GetStatusPath(0)); }

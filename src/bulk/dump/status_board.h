@@ -51,8 +51,8 @@ class StatusBoard {
   // Throws if a file that this part would write exists, and no dump has written it.
   StatusBoard(Client& client, const DumpOptions& options, uint64_t source_id);
 
-  // Returns what this part has last published, which may be in an earlier run.
-  PartStatus ReadOwnStatus() const;
+  // Returns what a part has last published, which may be in an earlier run.
+  PartStatus ReadLastStatus(uint32_t part_index) const;
   PartStatus& GetOwnStatus() { return own_status_; }
   // Returns the watched parts' statuses, in order. Each is default-initialized until its file has
   // changed, so that of an earlier run has no effect.

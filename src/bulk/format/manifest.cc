@@ -61,6 +61,10 @@ void FinishPartFile(BlockWriter& file, const PartSummary& summary) {
   file.Sync();
 }
 
+std::optional<Manifest> ReadManifest(const std::filesystem::path& path) {
+  return ReadSummary(BlockReader(path)).manifest;
+}
+
 StoredDump::StoredDump(std::filesystem::path path)
     : path_(std::move(path)),
       open_file_(std::make_shared<BlockReader>(path_)),

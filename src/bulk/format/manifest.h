@@ -76,6 +76,9 @@ void BeginPartFile(BlockWriter& file, uint64_t file_id);
 // Appends `summary`, points the locator to it, and syncs `file`.
 void FinishPartFile(BlockWriter& file, const PartSummary& summary);
 
+// Returns the manifest in the finished file of part 0, without opening the other parts.
+std::optional<Manifest> ReadManifest(const std::filesystem::path& path);
+
 // A complete dump of the present format version. It opens one part at a time.
 class StoredDump {
  public:

@@ -15,9 +15,10 @@ else()
 endif()
 add_test(NAME BackupSimulation.PassesSeeds
          COMMAND slotkv-simulate-backup --seed-count ${seed_count} --workers 1)
-foreach(bug cut_precedes_base dump_catalog_of_another_time dump_changes_after_cut
-            dump_ends_before_cut merge_ignores_deletes merge_new_base_into_old
-            new_base_keeps_old_changes new_version_keeps_base restore_part_completes_early)
+foreach(bug compaction_omits_later_changes cut_precedes_base dump_catalog_of_another_time
+            dump_changes_after_cut dump_ends_before_cut merge_ignores_deletes
+            merge_new_base_into_old new_base_keeps_old_changes new_version_keeps_base
+            restore_part_completes_early)
   add_test(NAME BackupSimulation.CatchesPlantedBug/${bug}
            COMMAND slotkv-simulate-backup --seed-count 10000 --workers 2 --planted-bug ${bug})
 endforeach()

@@ -109,6 +109,7 @@ class BackupSimulation {
     if (random_.DrawBool(0.25)) options.tables = DrawTableNames();
     // The limit also applies to the filler's backlog.
     if (random_.DrawBool(0.3)) options.max_rate = writers_.size() == 1 ? 100 : 1000;
+    options.min_compacted_spool_bytes = 256;
     // The cut follows the last call of `is_cut_due`, or else the start of the last run.
     size_t min_count = 0;
     size_t max_count = 0;
