@@ -8,7 +8,7 @@
 
 **Fix.** Key patterns decide, unless the ID has a record, [was recently forgotten](../tables/raw-row-key-bypasses-catalog.md), or is among the next 2^21, which include the gap of a forced recovery. A scan of another such prefix is refused at once.
 
-**What remains.** The first table of a cluster, and a restored one, can have any ID. A node that has not received that change yet lets the pattern `*` reach its rows, for a caller who knows the ID.
+**What remains.** The first table of a cluster, and a restored one, can have any ID. That needed [another fix](outdated-node-authorizes-row-keys.md).
 Among 20 billion random keys, the chance that one falls into the reserved IDs is about 1 in 1,000.
 
 **Tests.** `test_key_pattern_reaches_a_key_that_resembles_a_row_key` and `RawRowKeyTest.OnlyTheNextTableIdsAreReserved`.

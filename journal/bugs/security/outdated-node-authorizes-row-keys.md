@@ -1,16 +1,23 @@
-# Open: an outdated node lets a key pattern reach the rows of a new table
+# An outdated node let a key pattern reach the rows of a new table
 
-**Found by** a model's reading, and since shown on the real programs, in one of three runs: a node is paused, the cluster's first table is created and written, and a `GET` of its row key waits in that node's socket.
+**Found by** a model's reading, and then shown on the real programs: a node is paused, the cluster's first table is created and written, and a `GET` or `SET` of a row key waits in that node's socket. It needs no fault either. A client sends a long `MGET` that ends with a row key of a dump, and reads the reply only after that dump was restored.
 
-**Cause.** A node authorizes a request once, by the catalog that it has then. It reserves the next 2^21 table IDs, but a first or restored table has any ID. The leader that executes the request does not know the credential.
+**Cause.** A node authorizes a request once, by the catalog that it has then. It reserves the next 2^21 table IDs, but a first or restored table has any ID. The replica that executes the request does not know the credential.
+
+**Fix.** If only a pattern permits a key in the form of a row key, and its ID exceeds the node's last one, the decision is `kAllowUnlessRow`. The read or write then has the flag `requires_ordinary_keys`, also when it is forwarded, and gets `kUnavailable` if the executing core knows a table of that ID, or lacks the catalog. The client's retry is authorized again.
+
+Such a read runs only on the owner core of the leader. That core has admitted every row of the slot, or has a later map than the leader that did. A follower or another core can store a row before it has the table.
 
 | Considered | Why not |
 |---|---|
 | No pattern matches a key in the form of a row key, or none while the catalog is empty | One random 16-byte key in 2^23 has that form, and would be refused for ever. |
-| A query of the catalog before such a key is allowed | The request can still wait, in a pause or a failover, until the table exists. |
-| A first table ID that every node derives from the cluster ID | It covers no restored table. It was not built. |
+| A query of the catalog before such a key is allowed | The request can still wait, in a pause or behind an unread reply, until the table exists. |
+| A first table ID that every node derives from the cluster ID | It covers no restored table. |
 | A barrier before the first row | It does not wait for a node that is down, which is the outdated one. |
+| Authorizing again when the reply is written | It cannot undo a write, and the node may still be outdated. |
 
-**What would fix it.** A flag in forwarded requests and in local operations, "authorized as an ordinary key", for which the executing replica refuses a table's row. That touches every read and write path, and has not been tried.
+**Not covered.** A leader that does not know the table yet has no row of it, so it accepts the write of an ordinary key, which then becomes a row. The same write could have come just before the table's creation. It reads, replaces and deletes no row.
 
-**Test.** `test_key_pattern_reaches_no_row_through_an_outdated_node` is expected to fail.
+**Cost.** One comparison per key. A get of such a key takes a retry interval longer, is not served by followers, and keeps its `MGET` from fetching keys in batches.
+
+**Tests.** `tests/fault/test_outdated_authorization.py`, whose first two tests fail without the fix; `WriteOfAnOrdinaryKeyReachesNoTable`; `OnlyAKeyThatMayBecomeARowIsRestricted`.

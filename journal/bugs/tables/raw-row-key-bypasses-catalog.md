@@ -16,7 +16,9 @@ A leader without the catalog cannot decide, and answers `kUnavailable` for any k
 | Every ID from the first to the last | A restore of another cluster's table makes that span up to 2^39 IDs, which about 300 of 20 billion digests fall into. |
 | The exact ranges of assigned IDs | The catalog does not have them, and cannot recover them for existing clusters. |
 
-**What remains.** The ID of a table that was forgotten over 65,536 IDs ago belongs to ordinary keys again. Table handles are still refused.
+**The gaps between controllers** later shortened the guard. Each controller process skips 2^19 IDs on average, so even 2^22 IDs spanned only about eight of them, as an independent model tester noted. The catalog now also keeps the forgotten IDs as 1,024 ranges, which is about one per controller process (`TableIdRangesTest`).
+
+**What remains.** An ID below those ranges, or one that an earlier release has forgotten over 2^22 IDs ago, belongs to ordinary keys again. Table handles are still refused.
 
 **Cost.** One comparison of the key's size and first byte per mutation.
 

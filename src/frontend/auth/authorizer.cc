@@ -93,9 +93,14 @@ Decision Authorizer::AuthorizeKey(std::string_view key, Permission permission,
       return AuthorizeName(*name, permission);
     }
     // A key pattern must not reach the rows of a table that this node does not know.
-    if (protocol::DecodeRowId(key) && (has_table_check || names_.IsRecentlyForgotten(table_id) ||
-                                       names_.MayBeAssignedSoon(table_id))) {
-      return AuthorizeTable(table_id, permission, AllowIf(has_table_check));
+    if (protocol::DecodeRowId(key)) {
+      if (has_table_check || names_.IsRecentlyForgotten(table_id) ||
+          names_.MayBeAssignedSoon(table_id)) {
+        return AuthorizeTable(table_id, permission, AllowIf(has_table_check));
+      }
+      if (names_.IsLaterTable(table_id) && !credential_.PermitsAllTables(permission)) {
+        return credential_.PermitsKey(key, permission) ? kAllowUnlessRow : kDeny;
+      }
     }
   }
   if (key.starts_with(kCheckpointKeyPrefix)) return AuthorizeCheckpoint(key, permission);
@@ -153,6 +158,7 @@ Decision Authorizer::FilterCatalogReply(const protocol::CatalogRequest& request,
   // Without a name, the records are those of restores, which reveal no input ID and no table.
   if (reply.inputs.trailer && query != nullptr && !query->name.empty() && !administers_name) {
     reply.inputs.trailer->clear();
+    reply.has_forgotten_input = {};
   }
   return result;
 }

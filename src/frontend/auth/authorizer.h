@@ -13,6 +13,9 @@ namespace slotkv::frontend {
 // The decision on a request is the highest of those on its parts.
 enum class Decision : uint8_t {
   kAllow,
+  // A pattern permits a key that a later catalog may make a row. The replica that executes the
+  // request must refuse it then. See RequestContext::RequiresOrdinaryKey().
+  kAllowUnlessRow,
   kRetry,  // Only a later catalog than the node's can have the table or the job.
   kDeny,
 };
@@ -35,7 +38,7 @@ class Authorizer {
   Decision FilterCatalogReply(const protocol::CatalogRequest& request,
                               protocol::CatalogReply& reply) const;
 
-  // Requires: `decision` is not kAllow.
+  // Requires: `decision` is kRetry or kDeny.
   std::string DescribeRefusal(Decision decision) const;
 
  private:

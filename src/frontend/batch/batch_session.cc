@@ -230,6 +230,7 @@ size_t BatchSession::BeginFrame(std::string_view input) {
     return 0;
   }
   const NamedCredential* const credential = connection_.GetClient().identity.credential.get();
+  connection_.RestrictRowKeys(nullptr);
   if (credential != nullptr && !AuthorizeFrame(*credential, body)) return 0;
   if (header_.type == FrameType::kHello) {
     ExecuteHello(body);
@@ -278,7 +279,9 @@ size_t BatchSession::BeginFrame(std::string_view input) {
 bool BatchSession::AuthorizeFrame(const NamedCredential& credential, std::string_view body) {
   const Authorizer authorizer(credential, core_.GetTables().GetNames());
   const Decision decision = authorizer.AuthorizeFrame(header_, body);
-  if (decision == Decision::kAllow) return true;
+  if (decision == Decision::kAllowUnlessRow)
+    connection_.RestrictRowKeys(&core_.GetTables().GetNames());
+  if (decision <= Decision::kAllowUnlessRow) return true;
   if (decision == Decision::kDeny) core_.GetAccessControl().CountDenial();
   FailFrame({decision == Decision::kDeny ? ErrorCode::kPermissionDenied : ErrorCode::kOverloaded,
              authorizer.DescribeRefusal(decision)});
@@ -407,6 +410,7 @@ size_t BatchSession::ProcessSingleWrite(std::string_view items) {
     write->frame_item_index = item_index_;
     write->request = item.header.request;
     write->catalog_checks = item.header.flags & protocol::kCatalogCheckMask;
+    write->requires_ordinary_keys = connection_.RequiresOrdinaryKey(mutation.key);
     write->update = item.update;
     write->client_deadline = deadline_;
     write->is_delayable = (header_.flags & protocol::kDelayableFlag) != 0;

@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "frontend/core.h"
 #include "io/loop/scheduler.h"
+#include "protocol/catalog/table_view.h"
 #include "storage/format/record.h"
 
 namespace slotkv::frontend {
@@ -177,6 +178,8 @@ size_t ReadPath::ResolveStage(RequestContext& context, const replication::ReadTi
       // The next stage begins with this key, and stalls.
       if (verdict == Verdict::kAwaitsSlot && count > 0 && ExpectsConfirmation(count)) break;
       status = verdict == Verdict::kMoved ? ReadStatus::kMoved : ReadStatus::kHeld;
+    } else if (context.RequiresOrdinaryKey(lookup.key)) [[unlikely]] {
+      status = ReadStatus::kHeld;  // Only AttemptRead() checks that.
     } else if (lookup.result == Lookup::Result::kCached) {
       bytes += lookup.value.size();
     } else if (lookup.result == Lookup::Result::kAbsent) {
@@ -282,6 +285,8 @@ PendingRead& ReadPath::CreateRead(RequestContext& context, OperationType type, S
   const char* key_address = read.keys.data();
   for (size_t index = 0; index < keys.size(); key_address += keys[index++].size()) {
     read.lookups[index] = {.key = {key_address, keys[index].size()}, .slot = slot};
+    read.state.requires_ordinary_keys |=
+        IsKeyRead(type) && context.RequiresOrdinaryKey(keys[index]);
   }
   context.ChargeOperation(read, GetKeyBytes(read), true);
   return read;
@@ -394,6 +399,7 @@ void ReadPath::AttemptRead(PendingRead& read) {
   const SlotRoute slot_route = gate_.GetRoute(read.GetSlot());
   confirmations_.MonitorAppendTimes(state.time);
   const std::span<Lookup> lookups(read.lookups.data(), read.lookups.size());
+  state.needs_leader |= state.requires_ordinary_keys;
   const ReadScope scope =
       state.has_met_corruption || state.needs_leader ? ReadScope::kLeader : state.scope;
   ReadTicket ticket =
@@ -422,6 +428,8 @@ void ReadPath::AttemptRead(PendingRead& read) {
   }
   state.status = ReadStatus::kHeld;
   state.route = route;
+  if (state.requires_ordinary_keys && verdict == Verdict::kValid && !CheckOrdinaryKeys(read))
+    return;
   if (verdict == Verdict::kMoved) {
     state.status = ReadStatus::kMoved;
   } else if (verdict == Verdict::kAwaitsSlot) {
@@ -445,6 +453,21 @@ void ReadPath::AttemptRead(PendingRead& read) {
       FetchValues(read);
     }
   }
+}
+
+// Only the owner core of the leader is sure to know the table of every row that it stores.
+bool ReadPath::CheckOrdinaryKeys(PendingRead& read) const {
+  const LoopIndex core = loop_.GetIndex();
+  if (protocol::GetOwnerCore(read.GetSlot(), node_.options.partition_count, node_.cores.size()) !=
+      core) {
+    read.state.contention_count = kMaxContentionCount;
+    return false;
+  }
+  const protocol::NameIndex& names = node_.context.write_sinks[core]->GetTables().GetNames();
+  const bool has_row = std::ranges::any_of(
+      read.lookups, [&](const Lookup& lookup) { return names.MayBelongToTable(lookup.key); });
+  if (has_row) read.state.status = ReadStatus::kUnavailable;
+  return !has_row;
 }
 
 // `expired_by_ms` never rises, so later puts with short lifetimes cannot hold the read for ever.

@@ -6,6 +6,7 @@
 #include "base/instrumentation.h"
 #include "frontend/client_state.h"
 #include "frontend/execution/operation.h"
+#include "protocol/catalog/name_index.h"
 
 namespace slotkv::frontend {
 
@@ -68,6 +69,17 @@ class RequestContext {
   void RecordRemoteResult(Instant now) {
     if (!SLOTKV_PLANTED_BUG("read_precedes_remote_result")) remote_result_time_ = now;
   }
+  // For the current request. `names` have given Decision::kAllowUnlessRow, or else are null.
+  void RestrictRowKeys(const protocol::NameIndex* names) {
+    last_authorized_table_id_ = names != nullptr ? names->GetLastTableId() : protocol::kMaxTableId;
+  }
+  bool HasRestrictedRowKeys() const { return last_authorized_table_id_ != protocol::kMaxTableId; }
+  // Returns whether the current request may access `key` only while it belongs to no table.
+  bool RequiresOrdinaryKey(std::string_view key) const {
+    return HasRestrictedRowKeys() &&
+           protocol::DecodeRowKeyPrefix(key) > last_authorized_table_id_ &&
+           protocol::DecodeRowId(key);
+  }
   virtual RequestBudget& GetBudget() = 0;
   virtual bool IsClosed() const = 0;
 
@@ -97,6 +109,7 @@ class RequestContext {
   Instant arrival_time_;
   Instant remote_result_time_ = Instant::min();
   size_t operation_count_ = 0;
+  protocol::TableId last_authorized_table_id_ = protocol::kMaxTableId;
 };
 
 }  // namespace slotkv::frontend

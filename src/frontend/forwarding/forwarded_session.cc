@@ -123,6 +123,7 @@ void ForwardedSession::StartWrite(const ForwardedWrite& forwarded, Instant deadl
   write->SetOrigin(forwarded.origin);
   write->resp_position = source.resp_position;
   write->is_retry = source.is_retry;
+  write->requires_ordinary_keys = (header_.flags & ForwardedHeader::kOrdinaryKeysFlag) != 0;
   write->has_successor = source.has_successor;
   write->time_to_live_ms = source.time_to_live_ms;
   write->unix_expiry_time_ms = source.unix_expiry_time_ms;
@@ -142,6 +143,7 @@ void ForwardedSession::StartRead(std::span<const std::string_view> keys, Instant
   PendingRead& read = path.CreateRead(connection_, header_.type, header_.slot, keys);
   AddOperation(read);
   read.state.client_deadline = deadline;
+  read.state.requires_ordinary_keys = (header_.flags & ForwardedHeader::kOrdinaryKeysFlag) != 0;
   read.state.max_value_bytes =
       header_.max_reply_bytes -
       std::min<size_t>(header_.max_reply_bytes, GetReplyOverheadBytes(keys.size()));

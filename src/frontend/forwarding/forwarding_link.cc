@@ -125,12 +125,14 @@ void ForwardingLink::EncodeRequest(const Request& request, Instant now) {
       write.rule->previous_value.clear();
       expected_value = write.rule->expected_value;
     }
+    if (write.requires_ordinary_keys) header.flags |= ForwardedHeader::kOrdinaryKeysFlag;
     header.timing.timeout_ns = kWriteAttemptTimeout.count();
     AppendFixed(request_prefix_, EncodeWriteFields(write));
     contents = write.mutations;
   } else {
     auto& read = static_cast<PendingRead&>(operation);
     read.values.clear();
+    if (read.state.requires_ordinary_keys) header.flags |= ForwardedHeader::kOrdinaryKeysFlag;
     header.timing.timeout_ns = kReadAttemptTimeout.count();
     header.key_count = read.lookups.size();
     for (const storage::Lookup& lookup : read.lookups) {

@@ -32,7 +32,8 @@ std::unique_ptr<RemoteFetch> RemoteFetch::Start(Connection& connection, const Re
   const auto is_remote = [&gate = core.GetNode().context.read_gate](const storage::Lookup& lookup) {
     return gate.GetRoute(lookup.slot).kind == SlotRoute::Kind::kRedirect;
   };
-  if (stage.size < min_count ||
+  // Only a forwarded command can require ordinary keys.
+  if (stage.size < min_count || connection.HasRestrictedRowKeys() ||
       std::ranges::none_of(std::span(stage.lookups).first(stage.size), is_remote) ||
       !core.GetSemaphore().CanAcquire(sizeof(RemoteFetch), MemoryPriority::kLow)) {
     return nullptr;

@@ -499,6 +499,7 @@ inline bool RespSession::StageKey(std::string_view key, size_t end_offset) {
     const Authorizer authorizer(*credential, core_.GetTables().GetNames());
     if (authorizer.AuthorizeKey(key, Permission::kRead) != Decision::kAllow) return false;
   }
+  connection_.RestrictRowKeys(nullptr);
   ReadStage& stage = core_.GetReadPath().GetStage();
   stage.AddKey(key, end_offset);
   const SlotId slot = stage.lookups[stage.size - 1].slot;
@@ -637,10 +638,13 @@ std::string RespSession::CheckPermission(const CommandSpec& spec, Arguments argu
         "NOPERM User {} has no permissions to run the '{}' command; it needs the {} password",
         identity.GetName(), spec.name, GetUserName(spec.GetRequiredRole()));
   }
+  connection_.RestrictRowKeys(nullptr);
   if (identity.credential == nullptr) return {};
   const Authorizer authorizer(*identity.credential, core_.GetTables().GetNames());
   const Decision decision = authorizer.AuthorizeCommand(spec, arguments);
-  if (decision == Decision::kAllow) return {};
+  if (decision == Decision::kAllowUnlessRow)
+    connection_.RestrictRowKeys(&core_.GetTables().GetNames());
+  if (decision <= Decision::kAllowUnlessRow) return {};
   if (decision == Decision::kDeny) access.CountDenial();
   return fmt::format("{} {}", decision == Decision::kDeny ? "NOPERM" : GetRefusalCode(),
                      authorizer.DescribeRefusal(decision));

@@ -34,6 +34,10 @@ std::optional<Catalog> Catalog::Decode(std::string_view snapshot) {
     reader.ReadBytes(1);
     ReadField(reader, catalog.extension_);
     if (!reader.IsAtEnd()) ReadField(reader, catalog.inputs_);
+    if (!reader.IsAtEnd()) {
+      ReadField(reader, InputLog::GetForgottenHashes(catalog.inputs_));
+      ReadField(reader, catalog.forgotten_table_ids_);
+    }
     if (!reader.IsAtEnd() || !catalog.GetRequests().BuildIndex() || !catalog.inputs_.IsValid()) {
       return std::nullopt;
     }
@@ -56,7 +60,10 @@ std::string Catalog::Encode() const {
   for (const auto& [table_id, table] : tables_) AppendField(snapshot, table);
   snapshot += '\0';  // No table has the ID zero.
   AppendField(snapshot, extension_);
-  if (inputs_ != InputLog()) AppendField(snapshot, inputs_);
+  if (inputs_ == InputLog() && forgotten_table_ids_ == TableIdRanges()) return snapshot;
+  AppendField(snapshot, inputs_);
+  AppendField(snapshot, InputLog::GetForgottenHashes(inputs_));
+  AppendField(snapshot, forgotten_table_ids_);
   return snapshot;
 }
 
@@ -173,6 +180,8 @@ void Catalog::RemoveTable(TableId table_id) {
     return record.table_id == table_id && !record.was_published && !was_switched;
   });
   tables_.erase(table_id);
+  // Without a request, the batch may be one of 0.4.0.
+  if (!GetRequests().IsEmpty()) forgotten_table_ids_.AddId(table_id);
   state_.last_forgotten_table_id = std::max(state_.last_forgotten_table_id, table_id);
 }
 

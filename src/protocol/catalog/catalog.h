@@ -8,6 +8,7 @@
 #include "protocol/catalog/input_log.h"
 #include "protocol/catalog/request_log.h"
 #include "protocol/catalog/table_history.h"
+#include "protocol/catalog/table_id_ranges.h"
 
 namespace slotkv::protocol {
 
@@ -52,6 +53,8 @@ class Catalog {
   void RaiseLastTableId(TableId table_id);
   // No table whose record was removed had a higher ID.
   TableId GetLastForgottenTableId() const { return state_.last_forgotten_table_id; }
+  // It lacks the tables that an earlier release has removed, and those of lost commands.
+  const TableIdRanges& GetForgottenTableIds() const { return forgotten_table_ids_; }
 
   // Returns the refusal for `table_count` more tables with new IDs, if they exceed a limit.
   std::optional<CommandResult> CheckCapacity(size_t table_count) const;
@@ -106,7 +109,7 @@ class Catalog {
   // Compares the replicated state, which excludes GetHistory().
   bool operator==(const Catalog& other) const {
     return state_ == other.state_ && extension_ == other.extension_ && inputs_ == other.inputs_ &&
-           tables_ == other.tables_;
+           forgotten_table_ids_ == other.forgotten_table_ids_ && tables_ == other.tables_;
   }
 
  private:
@@ -150,7 +153,10 @@ class Catalog {
 
   State state_;
   Extension extension_;
-  InputLog inputs_;  // It follows the extension, unless the snapshot ends there.
+  // These two follow the extension, unless the snapshot ends there. Replays of an earlier release's
+  // batches can differ in them, so no command's result may depend on them.
+  InputLog inputs_;
+  TableIdRanges forgotten_table_ids_;
   TableHistory history_;
   absl::btree_map<TableId, TableRecord> tables_;
   absl::btree_set<std::pair<uint64_t, TableId>> name_index_;  // By the checksum of the name.

@@ -253,6 +253,15 @@ CatalogReply ExecuteQuery(const CatalogQuery& query, const Catalog& catalog) {
   CatalogReply reply{.version = catalog.GetVersion(),
                      .last_table_id = catalog.GetLastTableId(),
                      .switch_version = catalog.GetSwitchVersion()};
+  const uint64_t input_name_hash = query.name.empty() ? 0 : ComputeChecksum(query.name);
+  if (const auto& inputs = query.inputs.trailer) {
+    reply.receipts.trailer.emplace();
+    reply.inputs.trailer.emplace();
+    if (catalog.GetInputs().MayHaveForgotten(input_name_hash, *inputs)) {
+      reply.has_forgotten_input.trailer = true;
+    }
+    return reply;
+  }
   // Returns false if `table` is left for the next page.
   const auto add_table = [&](const TableRecord& table) {
     if (reply.tables.size() == kMaxPageTableCount) {
@@ -284,9 +293,11 @@ CatalogReply ExecuteQuery(const CatalogQuery& query, const Catalog& catalog) {
   if (query.includes_jobs && query.first_table_id == 0) {
     const bool has_name = !query.name.empty();
     reply.receipts.trailer = has_name ? catalog.GetReceipts() : std::vector<ImportReceipt>();
-    const std::span<const InputRecord> inputs =
-        catalog.GetInputs().ListRecords(has_name ? ComputeChecksum(query.name) : 0);
+    const std::span<const InputRecord> inputs = catalog.GetInputs().ListRecords(input_name_hash);
     reply.inputs.trailer.emplace(inputs.begin(), inputs.end());
+    if (catalog.GetInputs().MayHaveForgottenAny(input_name_hash)) {
+      reply.has_forgotten_input.trailer = true;
+    }
   }
   return reply;
 }

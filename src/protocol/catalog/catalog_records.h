@@ -207,7 +207,7 @@ struct FirstPage {
 struct CatalogQuery {
   static auto GetFields(auto& self) {
     return std::tie(self.name, self.first_table_id, self.includes_jobs, self.published_name_hashes,
-                    self.first_page);
+                    self.first_page, self.inputs);
   }
 
   std::string name;            // Selects the tables of this name, in any state. Empty: all tables.
@@ -217,6 +217,9 @@ struct CatalogQuery {
   std::vector<uint64_t> published_name_hashes;
   // If set, the reply has the tables as they were for that page, or else kExpired.
   Trailing<FirstPage> first_page;
+  // If set, the reply has no tables, and only tells whether the catalog may have forgotten a record
+  // of `name` with the `input_id` and `identity` of one of these. `first_page` must be set.
+  Trailing<std::vector<InputRecord>> inputs;
 };
 
 // Clients send the commands from here to RecordInput. Each is safe to execute again.
@@ -393,7 +396,7 @@ struct CatalogReply {
   static auto GetFields(auto& self) {
     return std::tie(self.status, self.message, self.version, self.last_table_id, self.token,
                     self.tables, self.next_table_id, self.jobs, self.ended_jobs,
-                    self.switch_version, self.receipts, self.inputs);
+                    self.switch_version, self.receipts, self.inputs, self.has_forgotten_input);
   }
 
   CatalogStatus status = CatalogStatus::kOk;
@@ -410,6 +413,8 @@ struct CatalogReply {
   // it gets no receipt, and the inputs of the restores.
   Trailing<std::vector<ImportReceipt>> receipts;
   Trailing<std::vector<InputRecord>> inputs;
+  // Set if the catalog may have forgotten one of the query's `inputs`, or else any of its name.
+  Trailing<bool> has_forgotten_input;
 };
 
 }  // namespace slotkv::protocol

@@ -7,6 +7,7 @@
 #include <span>
 
 #include "protocol/catalog/catalog_records.h"
+#include "protocol/catalog/hash_filter.h"
 
 namespace slotkv::protocol {
 
@@ -17,13 +18,20 @@ class InputLog {
   static constexpr size_t kMaxRecordCountPerName = 8192;
 
   static auto GetFields(auto& self) { return std::tie(self.records_); }
+  // A snapshot has these apart from the fields, because it can end between them.
+  static auto& GetForgottenHashes(auto& self) { return self.forgotten_hashes_; }
   bool operator==(const InputLog&) const = default;
 
   bool IsValid() const;                                                // Call it after decoding.
   std::span<const InputRecord> ListRecords(uint64_t name_hash) const;  // Oldest first.
 
-  // At a limit, removes the oldest record of this name, of a name for which `has_table` is false,
-  // or of the name with the most records.
+  // Each errs only towards true. The first compares `input_id` and `identity`, and treats all
+  // identities of prefixes as equal.
+  bool MayHaveForgotten(uint64_t name_hash, std::span<const InputRecord> inputs) const;
+  bool MayHaveForgottenAny(uint64_t name_hash) const;
+
+  // At a limit, *forgets* an old record of this name, of a name for which `has_table` is false, or
+  // of the name with the most records: only a hash of it remains.
   void AddRecord(const InputRecord& record, absl::FunctionRef<bool(uint64_t name_hash)> has_table);
   void RemoveRecords(uint64_t name_hash, absl::FunctionRef<bool(const InputRecord&)> is_removed);
   // If `token` has a record, marks it as finished, and removes the others of its input and table.
@@ -32,8 +40,10 @@ class InputLog {
 
  private:
   std::span<const InputRecord> SelectEvictedName(absl::FunctionRef<bool(uint64_t)> has_table) const;
+  void ForgetOldRecord(std::span<const InputRecord> records);
 
   std::vector<InputRecord> records_;  // In order of `name_hash`, and then of their addition.
+  HashFilter forgotten_hashes_;       // Of the forgotten records, and of their names.
 };
 
 }  // namespace slotkv::protocol

@@ -7,6 +7,7 @@ namespace slotkv::protocol {
 
 NameIndex::NameIndex(const Catalog& catalog)
     : has_catalog_(true),
+      forgotten_table_ids_(catalog.GetForgottenTableIds()),
       last_forgotten_table_id_(catalog.GetLastForgottenTableId()),
       last_table_id_(catalog.GetLastTableId()),
       version_(catalog.GetVersion()) {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "protocol/catalog/row_key.h"
+#include "protocol/catalog/table_id_ranges.h"
 
 namespace slotkv::protocol {
 
@@ -32,6 +33,12 @@ class NameIndex {
     return entry == job_table_names_.end() ? nullptr : &entry->second;
   }
 
+  // Returns whether `key` starts with the ID of a record, or may do so without the catalog.
+  bool MayBelongToTable(std::string_view key) const {
+    return !has_catalog_ || table_names_.contains(DecodeRowKeyPrefix(key));
+  }
+
+  TableId GetLastTableId() const { return last_table_id_; }
   // Each returns whether only a later catalog can have its argument.
   bool IsLaterTable(TableId table_id) const { return table_id > last_table_id_; }
   bool IsLaterToken(WriterToken token) const { return token > version_; }
@@ -40,7 +47,8 @@ class NameIndex {
   // flagged as one. Any other ID belongs to ordinary keys, such as one random key in 2^23.
   bool IsRecentlyForgotten(TableId table_id) const {
     return table_id <= last_forgotten_table_id_ &&
-           last_forgotten_table_id_ - table_id < kForgottenIdCount;
+           (last_forgotten_table_id_ - table_id < kForgottenIdCount ||
+            forgotten_table_ids_.Contains(table_id));
   }
   bool MayBeAssignedSoon(TableId table_id) const {
     return !has_catalog_ || (last_table_id_ != 0 && IsLaterTable(table_id) &&
@@ -54,6 +62,7 @@ class NameIndex {
   absl::flat_hash_map<TableId, std::string> table_names_;
   absl::flat_hash_map<WriterToken, std::vector<std::string>> job_table_names_;
   bool has_catalog_ = false;
+  TableIdRanges forgotten_table_ids_;
   TableId last_forgotten_table_id_ = 0;
   TableId last_table_id_ = 0;
   CatalogVersion version_ = 0;

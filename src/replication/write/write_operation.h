@@ -63,7 +63,8 @@ struct WriteOperation {
   // A later write of its client may be appended before this one's result has arrived. A failure is
   // then logged, so that a retry is not evaluated after that write.
   bool has_successor = false;
-  bool is_delayable = false;  // See CommitWindow.
+  bool is_delayable = false;            // See CommitWindow.
+  bool requires_ordinary_keys = false;  // It gets kUnavailable if a key belongs to a table.
 
   // The result: kOk, kMoved, kUnavailable, kUnknownOutcome, kRequestIdRejected, kDiskFull,
   // kIndexFull, kConditionFailed, kPossibleResend, a refusal by the catalog or a failure of

@@ -23,7 +23,7 @@ void CheckRequests(std::string_view input) {
   const protocol::NameIndex names;
   const Authorizer authorizer(credential, names);
   const std::string key = std::string(protocol::kCheckpointKeyPrefix).append(input);
-  SLOTKV_CHECK(authorizer.AuthorizeKey(key, Permission::kRead) != Decision::kAllow);
+  SLOTKV_CHECK(authorizer.AuthorizeKey(key, Permission::kRead) >= Decision::kRetry);
 
   ByteReader reader(input);
   protocol::FrameHeader header{.type = reader.ReadFixed<protocol::FrameType>(),
@@ -34,7 +34,7 @@ void CheckRequests(std::string_view input) {
   if (CheckRequestHeader(header) || CheckRequestBody(header, body)) return;
   const bool has_keys = header.item_count > 0 && header.type >= protocol::FrameType::kGet &&
                         header.type <= protocol::FrameType::kGetWithExpiry;
-  SLOTKV_CHECK(authorizer.AuthorizeFrame(header, body) != Decision::kAllow || !has_keys);
+  SLOTKV_CHECK(authorizer.AuthorizeFrame(header, body) >= Decision::kRetry || !has_keys);
 }
 
 }  // namespace

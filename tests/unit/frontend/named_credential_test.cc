@@ -262,6 +262,17 @@ TEST_F(NamedCredentialTest, NodeWithoutTheCatalogPermitsNoRow) {
               StartsWith("-TRYAGAIN"));
 }
 
+TEST_F(NamedCredentialTest, OnlyAKeyThatMayBecomeARowIsRestricted) {
+  ASSERT_TRUE(credential_.GrantKeys("*", Permission::kWrite).ok());
+  const std::string key = MakeRowKey(protocol::kMaxTableId);
+  EXPECT_EQ(DecideFrame(EncodeGets(1, {"motd", key, MakeRowKey(kOwnTable)})), kAllowUnlessRow);
+  EXPECT_EQ(DecideFrame(EncodeGets(1, {key, MakeRowKey(kHiddenTable)})), kDeny);
+  EXPECT_EQ(DecideWrite(MakeRowKey(kForgottenTable)), kAllow);
+  ASSERT_TRUE(credential_.GrantTables("*", Permission::kRead).ok());
+  EXPECT_EQ(DecideGet(key), kAllow);
+  EXPECT_EQ(DecideWrite(key), kAllowUnlessRow);
+}
+
 TEST_F(NamedCredentialTest, RefusedFrameHasNoEffect) {
   TestClient& client = Connect();
   const auto put = protocol::MutationType::kPut;

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "protocol/catalog/catalog.h"
+
 namespace slotkv::protocol {
 namespace {
 
@@ -39,6 +41,33 @@ TEST_F(InputLogTest, FullNameLosesItsOldestRecord) {
   EXPECT_EQ(log_.ListRecords(1).size(), 1);
   EXPECT_EQ(log_.ListRecords(2).size(), InputLog::kMaxRecordCountPerName);
   EXPECT_EQ(log_.ListRecords(2).front().token, first_token + 1);
+}
+
+TEST_F(InputLogTest, ForgottenRecordLeavesItsHash) {
+  const auto may_have_forgotten = [this](uint64_t name_hash, InputIdentity identity) {
+    return log_.MayHaveForgotten(name_hash, std::array{InputRecord{.identity = identity}});
+  };
+  AddRecord(1, {7, /*prefix_row_count=*/3});
+  while (last_token_ < InputLog::kMaxRecordCountPerName) AddRecord(1, {100 + last_token_});
+  EXPECT_FALSE(log_.MayHaveForgottenAny(1));
+  AddRecord(1, {8});
+  EXPECT_TRUE(log_.MayHaveForgottenAny(1));
+  EXPECT_TRUE(may_have_forgotten(1, {101}));
+  EXPECT_FALSE(may_have_forgotten(1, {102}));
+  EXPECT_FALSE(may_have_forgotten(2, {101}));
+  EXPECT_FALSE(may_have_forgotten(1, {9, 5}));
+  for (size_t count = 0; count < InputLog::kMaxRecordCountPerName; ++count) AddRecord(1, {7, 3});
+  EXPECT_TRUE(may_have_forgotten(1, {9, 5}));
+}
+
+TEST(CatalogSnapshotTest, KeepsWhatWasForgotten) {
+  Catalog catalog;
+  catalog.GetRequests().AddResult(1, {{.version = 1}});
+  catalog.AddTable({9, {"items"}});
+  catalog.RemoveTable(9);
+  InputLog::GetForgottenHashes(catalog.GetInputs()).AddHash(5);
+  EXPECT_TRUE(catalog.GetForgottenTableIds().Contains(9));
+  EXPECT_EQ(Catalog::Decode(catalog.Encode()), catalog);
 }
 
 TEST_F(InputLogTest, FullLogEvictsFromDroppedNamesAndThenFromTheLargest) {

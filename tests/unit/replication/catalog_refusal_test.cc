@@ -36,7 +36,8 @@ class CatalogRefusalTest : public testing::TestWithParam<ReadMode>, protected Sc
     protocol::AppendMutation(write.mutations,
                              {.key = protocol::EncodeRowKeyPrefix(table_id), .value = "x"});
     write.operation = {kTestSlot, is_retry_, {7, 1000}, write.mutations, &write};
-    write.operation.catalog_checks = protocol::kRowFlag;
+    write.operation.catalog_checks = requires_ordinary_keys_ ? 0 : protocol::kRowFlag;
+    write.operation.requires_ordinary_keys = requires_ordinary_keys_;
     GetReplicator(node).SubmitWrite(write.operation, GetTime());
     GetReplicator(node).FlushWrites(GetTime());
     RunFor(kStepDuration);
@@ -44,6 +45,7 @@ class CatalogRefusalTest : public testing::TestWithParam<ReadMode>, protected Sc
   }
 
   bool is_retry_ = true;
+  bool requires_ordinary_keys_ = false;
 
  private:
   std::list<ScriptedWrite> writes_;
@@ -93,6 +95,14 @@ TEST_P(CatalogRefusalTest, RefusedRetryStopsADelayedFirstAttemptAfterARollback) 
 TEST_P(CatalogRefusalTest, IrreversibleRefusalNeedsNoCommit) {
   Isolate(0);
   EXPECT_EQ(PutRow(0, kDroppedTableId).status, KeyStatus::kTableDropped);
+}
+
+TEST_P(CatalogRefusalTest, WriteOfAnOrdinaryKeyReachesNoTable) {
+  SetRole({0, 1, 2}, VersionRole::kPublished);
+  requires_ordinary_keys_ = true;
+  EXPECT_EQ(PutRow(0).status, KeyStatus::kUnavailable);
+  EXPECT_THAT(GetPartition(0).GetDisk().contents, testing::IsEmpty());
+  EXPECT_EQ(PutRow(0, kTableId + 1).status, KeyStatus::kOk);
 }
 
 INSTANTIATE_TEST_SUITE_P(UntrustedClocks, CatalogRefusalTest,
