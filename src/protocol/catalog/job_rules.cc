@@ -124,11 +124,20 @@ bool IsOvertaken(const BeginJob& command, const ConflictFilter& conflicts, const
          std::ranges::any_of(catalog.GetEndedJobs(), has_ended_since);
 }
 
-// Returns the tokens that `new_job` revokes, or nullopt if it cannot fit in kMaxEncodedJobBytes.
+size_t GetMaxEncodedJobBytes(const Catalog& catalog) {
+  const bool has_many_parts = std::ranges::any_of(catalog.GetJobs(), [](const JobRecord& job) {
+    return job.part.count > JobPart::kMaxCount / 2;
+  });
+  // Without a request, the batch may be one of 0.4.0.
+  return kMaxEncodedJobBytes * (has_many_parts && !catalog.GetRequests().IsEmpty() ? 2 : 1);
+}
+
+// Returns the tokens that `new_job` revokes, or nullopt if it cannot fit within the limit.
 std::optional<std::vector<WriterToken>> SelectRevokedTokens(const JobRecord& new_job,
                                                             const ConflictFilter& conflicts,
                                                             const Catalog& catalog) {
   std::vector<WriterToken> tokens;
+  const size_t max_bytes = GetMaxEncodedJobBytes(catalog);
   size_t encoded_bytes = EncodeRecord(new_job).size();
   for (const JobRecord& job : catalog.GetJobs()) {
     if (conflicts(job)) {
@@ -138,7 +147,7 @@ std::optional<std::vector<WriterToken>> SelectRevokedTokens(const JobRecord& new
     }
   }
   for (const JobRecord& job : catalog.GetJobs()) {
-    if (encoded_bytes <= kMaxEncodedJobBytes) break;
+    if (encoded_bytes <= max_bytes) break;
     const TableRecord* const table = catalog.FindTable(job.table_id);
     if (conflicts(job) || table == nullptr || table->state != TableState::kLive ||
         !table->IsPublished()) {
@@ -147,7 +156,7 @@ std::optional<std::vector<WriterToken>> SelectRevokedTokens(const JobRecord& new
     tokens.push_back(job.token);
     encoded_bytes -= EncodeRecord(job).size();
   }
-  if (encoded_bytes > kMaxEncodedJobBytes) return std::nullopt;
+  if (encoded_bytes > max_bytes) return std::nullopt;
   return tokens;
 }
 
@@ -212,16 +221,16 @@ bool HasConflict(const BeginJob& command, TableId table_id, const EndedJob& job)
 
 void EvictRestoresWithoutTables(Catalog& catalog) {
   // Leaves room for any one job, so that the BeginJob after it evicts no import instead.
-  constexpr size_t kMaxBytes = kMaxEncodedJobBytes - 2 * kMaxJobNameBytes;
+  const size_t max_bytes = GetMaxEncodedJobBytes(catalog) - 2 * kMaxJobNameBytes;
   size_t encoded_bytes = 0;
   for (const JobRecord& job : catalog.GetJobs()) encoded_bytes += EncodeRecord(job).size();
-  if (encoded_bytes <= kMaxBytes) return;
+  if (encoded_bytes <= max_bytes) return;
   std::multimap<uint64_t, const TableRecord*> tables_by_restore_id;
   for (const auto& [table_id, table] : catalog.GetTables()) {
     if (table.restore_id != 0) tables_by_restore_id.emplace(table.restore_id, &table);
   }
   for (const JobRecord& job : ListJobs(catalog, 0)) {
-    if (encoded_bytes <= kMaxBytes) return;
+    if (encoded_bytes <= max_bytes) return;
     const auto [first, last] = tables_by_restore_id.equal_range(job.input_id);
     const auto is_owned = [&](const auto& entry) {
       return catalog.IsRestoreOf(job, *entry.second);

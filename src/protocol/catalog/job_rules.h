@@ -13,6 +13,7 @@ namespace slotkv::protocol {
 
 inline constexpr size_t kMaxJobNameBytes = 512;
 // At this limit, a new job ends the oldest import into a live table, or else is refused.
+// It is twice as high beside a restore of over 256 parts, whose jobs alone can exceed it.
 inline constexpr size_t kMaxEncodedJobBytes = 256 * kKiB;
 
 inline constexpr std::string_view kSupersededMessage =

@@ -78,6 +78,21 @@ TEST_F(JobIsolationTest, RestoresWithoutTablesAreEvictedFirst) {
   for (const WriterToken token : tokens) EXPECT_NE(catalog_.FindJob(token), nullptr);
 }
 
+TEST_F(JobIsolationTest, AllPartsOfARestoreWithTheLongestNameFitBesideAnImport) {
+  const TableDefinition definition{"items", ElementType::kFloat32, 4};
+  ExecuteRequest(CreateTable{definition});
+  BeginRun("first import", definition);
+  for (uint32_t index = 0; index < JobPart::kMaxCount; ++index) {
+    ExecuteRequest(BeginJob{.name = std::string("tables ").append(kMaxJobNameBytes - 7, 'n'),
+                            .input_id = UINT64_MAX,
+                            .run_id = UINT64_MAX - index,
+                            .start_version = catalog_.GetVersion(),
+                            .part = {index, JobPart::kMaxCount}});
+  }
+  BeginRun("second import", TableDefinition{"new", ElementType::kFloat32, 4});
+  EXPECT_EQ(catalog_.GetJobs().size(), JobPart::kMaxCount + 2);
+}
+
 TEST_F(JobIsolationTest, ReceiptLastsAsLongAsItsEndedJob) {
   const TableDefinition definition{"items", ElementType::kFloat32, 4};
   for (uint64_t contents_id = 0; contents_id <= Catalog::kMaxEndedJobCount; ++contents_id) {
