@@ -39,8 +39,9 @@ class BatchSource final : public RowSource {
 
   bool HasIdentity(const protocol::InputIdentity& identity) override {
     const uint64_t row_count = identity.prefix_row_count;
+    // With one more row, the record of this run cannot equal that of the prefix, and replace it.
     BufferRows(row_count == 0 ? identifying_row_count_
-                              : std::min(row_count, identifying_row_count_));
+                              : std::min(row_count, identifying_row_count_ - 1) + 1);
     if (row_count == 0) return identity == GetIdentity();
     return row_count <= buffered_count_ &&
            ExtendChecksum(0, CopyRows(0, row_count)) == identity.contents_id;
@@ -52,7 +53,7 @@ class BatchSource final : public RowSource {
   }
 
   bool IsInputAbsent(const Table& table) override {
-    if (!CountRows()) return IsTableEmpty(table);
+    if (!CountRows()) return IsTableEmpty(table) || AreAllBatchesAbsent(table);
     return AreRowsAbsent(table, std::bind_front(&BatchSource::CopyChunk, this), buffered_count_);
   }
 
@@ -100,6 +101,23 @@ class BatchSource final : public RowSource {
 
  private:
   uint64_t GetChunkSize() const { return std::min<uint64_t>(kMiB / row_bytes_ + 1, 16'384); }
+
+  // Reads the input once more, if that is possible, and then buffers its first rows again. After
+  // false, the source is unusable.
+  bool AreAllBatchesAbsent(const Table& table) {
+    if (!reader_.rewind()) return false;
+    for (Rows batch = reader_.read_batch(); !batch.ids.empty(); batch = reader_.read_batch()) {
+      buffer_ = std::move(batch);
+      buffered_count_ = buffer_.GetRowCount();
+      if (!AreRowsAbsent(table, std::bind_front(&BatchSource::CopyChunk, this), buffered_count_)) {
+        return false;
+      }
+    }
+    const uint64_t contents_id = std::exchange(contents_id_, 0);
+    buffered_count_ = 0;
+    buffer_ = {.id_word_count = buffer_.id_word_count};
+    return reader_.rewind() && !CountRows() && contents_id_ == contents_id;
+  }
 
   // Returns the buffered ones of these rows. Requires: the buffer has not discarded `first_row`.
   Rows CopyRows(uint64_t first_row, uint64_t end_row) const {

@@ -46,6 +46,7 @@ class DuplicateOrder {
 // Returns the checkpoint of `job`, after its first save and the record of its input.
 WriteCheckpoint TakeOverCheckpoint(Client& client, RowSource& source, const ImportPlan& plan,
                                    const Job& job, const ImportOptions& options) {
+  for (const protocol::InputRecord& record : plan.added_records) job.RecordInput(record);
   // An earlier run may have advanced since the plan was made.
   WriteCheckpoint earlier(client, job.GetTable().id, plan.earlier_input_id);
   WriteCheckpoint::State state = earlier.GetState().value_or(WriteCheckpoint::State{});
@@ -66,7 +67,6 @@ WriteCheckpoint TakeOverCheckpoint(Client& client, RowSource& source, const Impo
   }
   state.token = job.GetToken();
   state.contents_id = source.GetIdentity().contents_id;
-  for (const protocol::InputRecord& record : plan.added_records) job.RecordInput(record);
   WriteCheckpoint checkpoint(client, job.GetTable().id, plan.command.input_id);
   checkpoint.Save(std::move(state));
   job.RecordInput({.identity = source.GetIdentity()}, plan.replaced_record_tokens);
@@ -128,8 +128,8 @@ uint64_t WriteRows(RowSource& source, const Job& job, const Table& table, Resuma
   }
 }
 
-// Writes each row on the condition that it is stored, which renews its time to live. No row
-// changes, so it needs no checkpoint. Returns the count of rows, or nullopt if one has changed.
+// Writes each row on the condition that it is stored. No row changes, so it needs no checkpoint.
+// Returns the count of rows, or nullopt if one has changed. Requires: `table` has no time to live.
 std::optional<uint64_t> RewriteStoredRows(Client& row_client, RowSource& source, const Job& job,
                                           const Table& table, const ImportOptions& options) {
   struct Storage {
@@ -165,11 +165,8 @@ std::optional<uint64_t> RewriteStoredRows(Client& row_client, RowSource& source,
           protocol::EncodeRowKey(info.table_id, storage->rows.GetIds(index), storage->keys[index]);
       if (!later_keys.insert(key).second) continue;
       const std::string_view value(&storage->rows.bytes[index * row_bytes], row_bytes);
-      items.push_back({.key = key,
-                       .value = value,
-                       .condition = Condition::kIfEqual,
-                       .time_to_live = info.schema.time_to_live,
-                       .expected_value = value});
+      items.push_back(
+          {.key = key, .value = value, .condition = Condition::kIfEqual, .expected_value = value});
     }
     row += row_count;
     pipeline.WaitForRoom(row_count);
@@ -209,7 +206,7 @@ ImportResult ExecuteImport(Client& client, Client& row_client, RowSource& source
   // other, or else the catalog would have refused it.
   if (const auto error = CompareGivenOptions(job.GetTable().definition,
                                              plan.command.definition.value(), options)) {
-    job.Finish();
+    job.FinishImport(/*contents_id=*/0);  // Without a receipt, it would count as one of 0.4.0.
     throw TableError(TableError::Code::kSchemaMismatch, *error);
   }
   ImportResult result{client::MakeTableInfo(job.GetTable())};

@@ -50,8 +50,9 @@ class RowSource {
   virtual bool HasIdentity(const protocol::InputIdentity& identity) = 0;
   // Returns the count of all rows, or nullopt if the identity covers only the first ones.
   virtual std::optional<uint64_t> CountRows() = 0;
-  // See row_comparison.h. If CountRows() is nullopt, the first requires an empty table, and the
-  // second consumes the input. Otherwise the second may also follow ReadRows().
+  // See row_comparison.h. If CountRows() is nullopt, the first requires an empty table or an input
+  // that can be read again, and the second consumes the input. Otherwise the second may also follow
+  // ReadRows().
   virtual bool IsInputAbsent(const Table& table) = 0;
   virtual bool IsInputStored(const Table& table) = 0;
 };
@@ -94,7 +95,7 @@ struct ImportPlan {
   // With `finished_result`: such a run was interrupted, and this one finishes its job.
   bool replaces_job = false;
   std::vector<protocol::WriterToken> replaced_record_tokens;  // See protocol::RecordInput.
-  // Of unfinished runs of other inputs, from checkpoints that this run may replace.
+  // Of earlier, unfinished runs, from checkpoints that this run may replace.
   std::vector<protocol::InputRecord> added_records;
   bool continues_record = false;  // The checkpoint is that of a recorded run of this input.
 };

@@ -6,6 +6,7 @@
 
 #include "base/checksum.h"
 #include "base/throw_error.h"
+#include "bulk/job.h"
 #include "client/table/table_catalog.h"
 #include "protocol/catalog/job_rules.h"
 #include "protocol/catalog/table_definition.h"
@@ -22,6 +23,12 @@ constexpr size_t kMaxReplacedRecordCount = 512;
 
 bool IsUnfinishedVersion(const protocol::TableRecord& table) {
   return table.state == protocol::TableState::kImporting && !table.IsPublished();
+}
+
+[[noreturn]] void ThrowUnrecordedRepetition() {
+  ThrowError(
+      "an import of these IDs has finished under an earlier release, which recorded no contents, "
+      "so this may be its repetition. Pass --restart to write everything, also over newer writes");
 }
 
 }  // namespace
@@ -125,14 +132,15 @@ std::vector<InputRecord> ImportTarget::ListRecords(uint64_t input_id) const {
   const auto was_published = [&](const InputRecord& record) {
     const auto table =
         std::ranges::find(catalog_.tables, record.table_id, &protocol::TableRecord::id);
-    return record.was_published || table == catalog_.tables.end() || table->switch_version != 0;
+    return record.was_published || table == catalog_.tables.end() ||
+           table->role != protocol::VersionRole::kStaged;
+  };
+  const auto is_repeatable = [&](const InputRecord& record) {
+    return record.table_id == table_->id || (follows_publications && was_published(record));
   };
   std::vector<InputRecord> records;
   for (const InputRecord& record : catalog_.inputs.trailer.value()) {
-    if (record.input_id == input_id &&
-        (record.table_id == table_->id || (follows_publications && was_published(record)))) {
-      records.push_back(record);
-    }
+    if (record.input_id == input_id && is_repeatable(record)) records.push_back(record);
   }
   std::ranges::sort(records, {}, &InputRecord::token);
   if (!records.empty()) return records;
@@ -156,6 +164,9 @@ std::vector<InputRecord> ImportTarget::ListRecords(uint64_t input_id) const {
     const auto receipt = std::ranges::find(receipts, job.token, &protocol::ImportReceipt::token);
     if (job.table_id == table_->id && receipt != receipts.end()) {
       records.push_back({job.token, {receipt->contents_id}, true, 0, job.table_id});
+    } else if (job.is_finished && receipt == receipts.end()) {
+      const InputRecord record{job.token, kUnknownIdentity, true, 0, job.table_id};
+      if (is_repeatable(record)) records.push_back(record);
     } else if (job.table_id != table_->id && !job.is_finished && follows_publications &&
                job.token < table_->switch_version) {
       add_unfinished_run(job.token, job.table_id);
@@ -172,6 +183,11 @@ std::vector<InputRecord> ImportTarget::ListRecords(uint64_t input_id) const {
 std::optional<InputRecord> ImportTarget::FindLastRun(RowSource& source, ImportPlan& plan) const {
   const uint64_t input_id = plan.command.input_id;
   std::optional<InputRecord> last_run;
+  std::optional<InputRecord> last_table_run;  // Of the same table.
+  // The rest of an interrupted run's input is unknown, so its record must outlast this run. That of
+  // the shortest prefix also stands for the others.
+  std::optional<InputRecord> shortest_run;
+  bool must_add_shortest_run = false;
   for (InputRecord record : ListRecords(input_id)) {
     const bool is_known = record.identity != kUnknownIdentity;
     const uint64_t prefix_row_count = is_known ? record.identity.prefix_row_count : 0;
@@ -179,26 +195,46 @@ std::optional<InputRecord> ImportTarget::FindLastRun(RowSource& source, ImportPl
     const bool is_extended =
         state && state->token == record.token && state->GetReservedPosition() > prefix_row_count;
     if (is_extended) record.identity = {state->input_checksum, state->GetReservedPosition()};
+    const bool is_stored = record.name_hash != 0;
+    const bool must_add =
+        !record.is_finished && (!is_stored || (is_extended && record.table_id == table_->id));
     if (is_known && !source.HasIdentity(record.identity)) {
-      const bool is_stored = record.name_hash != 0;
-      if (!record.is_finished && (!is_stored || (is_extended && record.table_id == table_->id))) {
-        plan.added_records.push_back(record);
-      }
+      if (must_add) plan.added_records.push_back(record);
       continue;
     }
     last_run = record;
-    if (prefix_row_count != 0 && plan.replaced_record_tokens.size() < kMaxReplacedRecordCount) {
+    if (record.table_id == table_->id) last_table_run = record;
+    if (prefix_row_count == 0 || record.table_id != table_->id) continue;
+    if (!shortest_run ||
+        record.identity.prefix_row_count < shortest_run->identity.prefix_row_count) {
+      must_add_shortest_run = must_add;
+      record = std::exchange(shortest_run, record).value_or(InputRecord{});
+    }
+    if (record.token != 0 && plan.replaced_record_tokens.size() < kMaxReplacedRecordCount) {
       plan.replaced_record_tokens.push_back(record.token);
     }
   }
-  return last_run;
+  if (shortest_run && must_add_shortest_run) plan.added_records.push_back(*shortest_run);
+  // After a rollback, the input is still that of this version, whatever a later one has got.
+  return last_table_run && last_table_run->is_finished ? last_table_run : last_run;
+}
+
+bool ImportTarget::MayBeForgottenInput(RowSource& source, uint64_t input_id) const {
+  if (!catalog_.has_forgotten_input.trailer) return false;
+  source.CountRows();  // Completes the identity.
+  return MayBeForgotten(client_, definition_.name,
+                        {{.identity = source.GetIdentity(), .input_id = input_id},
+                         {.identity = kUnknownIdentity, .input_id = input_id}});
 }
 
 bool ImportTarget::PlanRepetition(RowSource& source, const WriteCheckpoint& checkpoint,
                                   absl::FunctionRef<bool(const InputRecord&)> is_own_checkpoint,
                                   ImportPlan& plan) const {
-  const std::optional<InputRecord> run = FindLastRun(source, plan);
-  if (!run || options_.should_restart) return false;
+  std::optional<InputRecord> run = FindLastRun(source, plan);
+  if (options_.should_restart) return false;
+  const bool is_forgotten = !run && MayBeForgottenInput(source, plan.command.input_id);
+  if (is_forgotten) run = {.identity = source.GetIdentity()};
+  if (!run) return false;
   const bool is_same_table = run->table_id == table_->id;
   if (checkpoint.GetState() && checkpoint.GetState()->token >= run->token &&
       is_own_checkpoint(*run)) {
@@ -209,6 +245,12 @@ bool ImportTarget::PlanRepetition(RowSource& source, const WriteCheckpoint& chec
   if (MayRestartSilently(run->token, plan.command.input_id) &&
       !(is_finished && options_.should_resume)) {
     return false;
+  }
+  if (is_forgotten) {
+    ThrowError(
+        "an earlier run may have written this input, and the catalog has only a hash of its "
+        "record. "
+        "Pass --restart to write everything, also over newer writes");
   }
   if (is_finished) {
     PlanFinishedInput(*run, source, plan);
@@ -231,6 +273,7 @@ bool ImportTarget::PlanRepetition(RowSource& source, const WriteCheckpoint& chec
   if (was_created && !has_other_run &&
       source.IsInputAbsent({client_, client::MakeTableInfo(*table_)}))
     return false;
+  if (run->is_finished && run->identity == kUnknownIdentity) ThrowUnrecordedRepetition();
   ThrowError(
       "an {} run has written this input to version {}, and {} was {} since. Pass --restart to "
       "write "
@@ -244,9 +287,12 @@ void ImportTarget::PlanFinishedInput(const InputRecord& run, RowSource& source,
                                      ImportPlan& plan) const {
   const Table table(client_, client::MakeTableInfo(*table_));
   std::optional<uint64_t> row_count = source.CountRows();
-  // The record does not cover the rest of the input, so only the stored rows can identify it.
-  if (!row_count && options_.should_resume && source.IsInputStored(table)) {
-    row_count = source.CountRows();
+  // If the record does not cover the whole input, only the stored rows can identify it.
+  const bool is_known = run.identity != kUnknownIdentity;
+  if (!row_count || !is_known) {
+    const bool is_stored = (row_count || options_.should_resume) && source.IsInputStored(table);
+    if (!is_stored && !is_known) ThrowUnrecordedRepetition();
+    if (is_stored) row_count = source.CountRows();
   }
   if (!row_count) {
     ThrowError(
@@ -259,7 +305,11 @@ void ImportTarget::PlanFinishedInput(const InputRecord& run, RowSource& source,
     plan.replaces_job = IsRunning(run);
     return;
   }
-  if (!source.IsInputStored(table)) ThrowFinishedRepetition("rows have changed since");
+  // No row shows whether the import or a later writer has chosen its expiry time.
+  if (table_->definition.time_to_live_ms != 0) {
+    ThrowFinishedRepetition("a client may have given rows another time to live since");
+  }
+  if (is_known && !source.IsInputStored(table)) ThrowFinishedRepetition("rows have changed since");
   plan.should_rewrite = true;
 }
 

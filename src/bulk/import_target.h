@@ -49,9 +49,11 @@ class ImportTarget {
   // Returns the checkpoint of `input_id` in a table, unless the catalog has forgotten that table.
   std::optional<WriteCheckpoint::State> LoadState(protocol::TableId table_id,
                                                   uint64_t input_id) const;
-  // Returns the last of ListRecords() that has the input of `source`, and sets the records of
-  // `plan`.
+  // Returns the last of ListRecords() that has the input of `source`, or else the last one of this
+  // table if that has finished. Sets the records of `plan`.
   std::optional<protocol::InputRecord> FindLastRun(RowSource& source, ImportPlan& plan) const;
+  // Returns whether the catalog may have had a record that FindLastRun() would return.
+  bool MayBeForgottenInput(RowSource& source, uint64_t input_id) const;
   void PlanFinishedInput(const protocol::InputRecord& run, RowSource& source,
                          ImportPlan& plan) const;
 

@@ -149,4 +149,11 @@ protocol::CatalogReply ReadJobs(Client& client, Client::Timeout timeout) {
       client, {.first_table_id = protocol::kMaxTableId, .includes_jobs = true}, timeout);
 }
 
+bool MayBeForgotten(Client& client, const std::string& name,
+                    std::vector<protocol::InputRecord> inputs) {
+  const protocol::CatalogQuery query{
+      .name = name, .first_page = {protocol::FirstPage{}}, .inputs = {std::move(inputs)}};
+  return client::ReadCatalogPage(client, query).has_forgotten_input.trailer.has_value();
+}
+
 }  // namespace slotkv::bulk

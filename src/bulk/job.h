@@ -47,5 +47,9 @@ class Job {
 
 // Returns the catalog without its tables.
 protocol::CatalogReply ReadJobs(Client& client, Client::Timeout timeout = {});
+// Returns whether the catalog may have forgotten the record of one of `inputs`, which belong to the
+// table `name`, or to restores if that is empty. See protocol::InputLog.
+bool MayBeForgotten(Client& client, const std::string& name,
+                    std::vector<protocol::InputRecord> inputs);
 
 }  // namespace slotkv::bulk

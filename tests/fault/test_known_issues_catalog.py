@@ -1,16 +1,20 @@
 """Open bugs of the table catalog. Each test shows one, and is expected to fail."""
 
+import concurrent.futures
 import contextlib
+import shutil
 
 import numpy
-import redis
 
 from harness.bulk import (ArrayFiles, connect_native_client, get_write_position,
                           import_client_package, kill_process_when, list_tables, make_rows,
                           start_cli)
-from harness.catalog import encode_row_key
+from harness.catalog import (ADD_TABLES, FINISH_JOB, RowStatus, begin_job, encode_row_key,
+                             execute_command, put_rows)
 from harness.known_bugs import expect_known_bug, mark_known_bug
-from harness.programs import TIMEOUT_SECONDS
+from harness.programs import wait_until
+
+ETCD = 3
 
 
 @mark_known_bug("the repetition of a finished drop by name equals a first drop of the new table")
@@ -42,34 +46,11 @@ def test_repetition_with_regenerated_ids_finishes_the_table(cluster, tmp_path):
         assert state == "live"
 
 
-@mark_known_bug("a node authorizes a key by the catalog that it has on arrival", strict=False)
-def test_key_pattern_reaches_no_row_through_an_outdated_node(cluster, tmp_path):
-    (tmp_path / "team").write_text("team s3cr3t")
-    path = tmp_path / "credentials.toml"
-    path.write_text('[team]\npassword_file = "team"\nread_keys = ["*"]\n')
-    cluster.programs.environment["SLOTKV_PASSWORD"] = "admin s3cr3t"
-    cluster.create(cores=1, memory="128MiB", server_option=f"credentials-file={path}")
-    cluster.wait_until_settled()
-    team_client = cluster.connect_to_node(2, password="team s3cr3t")
-    connection = team_client.connection_pool.get_connection("GET")
-    [node] = cluster.get_processes(2)
-    node.suspend()
-    try:
-        with import_client_package().Client(cluster.seed, password="admin s3cr3t",
-                                            timeout=TIMEOUT_SECONDS) as client:
-            table = client.create_table("items", "float32", 4)
-            table.put_rows([0], make_rows(1, 4))
-        connection.send_command("GET", encode_row_key(table.version, 0))
-    finally:
-        node.resume()
-    with contextlib.suppress(redis.RedisError), expect_known_bug():
-        assert connection.read_response() is None
-
-
-@mark_known_bug("batches of over 16 MiB are read once, so only an empty table proves them harmless")
-def test_long_parts_can_be_imported_again_after_a_drop(cluster):
+@mark_known_bug("an iterator of over 16 MiB is read once, so only an empty table proves it safe")
+def test_long_iterators_can_be_imported_again_after_a_drop(cluster):
     def import_part(first_id):
-        client.import_batches("items", [numpy.ones((17, 2**17), "float64")], first_id=first_id)
+        batches = iter([numpy.ones((17, 2**17), "float64")])
+        client.import_batches("items", batches, first_id=first_id)
 
     cluster.create(cores=1)
     with connect_native_client(cluster) as client:
@@ -81,21 +62,70 @@ def test_long_parts_can_be_imported_again_after_a_drop(cluster):
             import_part(100)
 
 
-@mark_known_bug("a run that has read only a prefix of its successor's batches equals a new input")
-def test_repeated_batches_keep_a_successor_that_began_with_their_sent_rows(cluster):
-    def generate_batches(last_value):
-        yield numpy.zeros((1000, 1), "int8")
-        if last_value is None:
-            raise ConnectionError
-        yield numpy.full((1, 1), last_value, "int8")
+@mark_known_bug("a row request has only its table's ID, which two histories can both assign")
+def test_handle_of_a_discarded_history_reaches_no_table_with_its_id(cluster, tmp_path):
+    def create_table_after_gap(name):
+        """Stands for two random gaps that end at the same ID."""
+        cluster.run_local("start")
+        token = begin_job(cluster, run_id=1)
+        execute_command(cluster, ADD_TABLES, token, 0, first_id + 2**22)
+        execute_command(cluster, FINISH_JOB, token, 0)
+        with connect_native_client(cluster) as new_client:
+            new_client.create_table(name, "int8", 1)
+        return wait_until(lambda: client.open_table(name))
 
     cluster.create(cores=1)
     with connect_native_client(cluster) as client:
-        with contextlib.suppress(ConnectionError):
-            client.import_batches("items", generate_batches(None), max_rate=10_000)
-        table = client.import_batches("items", generate_batches(2))
-        with contextlib.suppress(import_client_package().ImportFailedError):
-            client.import_batches("items", generate_batches(1))
-        rows, _ = table.get_rows([1000])
+        first_id = client.create_table("first", "int8", 1).version
+        cluster.kill_processes(0, 1, 2, ETCD)
+        cluster.programs.run_command("cp", "-a", cluster.directory, tmp_path / "copy")
+        lost_table = create_table_after_gap("lost")
+        cluster.kill_processes(0, 1, 2, ETCD)
+        shutil.rmtree(cluster.directory)
+        (tmp_path / "copy").rename(cluster.directory)
+        table = create_table_after_gap("other")
+        assert table.version == lost_table.version
+        with contextlib.suppress(import_client_package().TableDroppedError):
+            lost_table.put_rows([1], numpy.ones((1, 1), "int8"))
+        is_written = table.get_rows([1])[1].any()
     with expect_known_bug():
-        assert rows[0, 0] == 2
+        assert not is_written
+
+
+@mark_known_bug("without etcd, a freeze ends only once every node that is not marked down agrees")
+def test_freeze_ends_if_a_node_fails_after_etcd(cluster):
+    cluster.create(cores=1)
+    cluster.wait_until_settled()
+    processes = cluster.get_processes(ETCD, 2)
+
+    def write_to_frozen_table():
+        """Pauses etcd and a node in a publication. Returns False if that has outrun the pause."""
+        cluster.wait_until_settled()
+        table = client.open_table("items")
+        keys = [encode_row_key(table.version, 0)]
+        wait_until(lambda: put_rows(cluster, keys) == {RowStatus.OK})
+        publication = executor.submit(client.publish, [client.create_version("items", "int8", 1)])
+        while not publication.done() and put_rows(cluster, keys) == {RowStatus.OK}:
+            pass
+        for process in processes:
+            process.suspend()
+        try:
+            # Some of these rows are in slots that still have their leader and a follower.
+            table.put_rows(range(100), numpy.ones((100, 1), "int8"), timeout=12)
+        except slotkv.RequestError as error:
+            statuses = set(error.statuses)
+            is_frozen = slotkv.Status.TABLE_REPLACED not in statuses and not publication.done()
+        finally:
+            for process in processes:
+                process.resume()
+        with contextlib.suppress(TimeoutError):  # It is aborted if its barrier was incomplete.
+            publication.result()
+        return is_frozen and statuses
+
+    slotkv = import_client_package()
+    with (connect_native_client(cluster) as client,
+          concurrent.futures.ThreadPoolExecutor() as executor):
+        client.create_table("items", "int8", 1)
+        statuses = wait_until(write_to_frozen_table)
+    with expect_known_bug():
+        assert slotkv.Status.OK in statuses

@@ -104,6 +104,30 @@ def test_replaced_batches_are_recognized_after_an_equal_first_batch(client, tabl
     assert (table.get_rows(IDS[1:1501])[0] == 3).all()
 
 
+@pytest.mark.parametrize("interruption_count", [1, 3])
+@pytest.mark.parametrize("restart", [False, True])
+def test_repeated_batches_keep_a_successor_that_began_with_their_sent_rows(client, table, restart,
+                                                                           interruption_count):
+    shared_batches = [make_rows(0, 900)] * 3
+
+    def import_batches(last_value, **options):
+        client.import_batches(table.name, [*shared_batches, make_rows(last_value, 300)], **options)
+
+    for index in range(interruption_count):
+        interrupt_batches(client, table.name, shared_batches[:index + 1])
+    import_batches(2, restart=restart)
+    import_batches(2)
+    for batches in ([*shared_batches, make_rows(1, 300)], shared_batches[:1] + [make_rows(1, 9)]):
+        with pytest.raises(slotkv.ImportFailedError, match="restart=True"):
+            client.import_batches(table.name, batches)
+    import_batches(3, restart=True)
+    with pytest.raises(slotkv.ImportFailedError, match="restart=True"):
+        import_batches(1)
+    assert read_values(client, table.name) == {0, 3}
+    client.import_batches(table.name, [make_rows(4)])
+    assert read_values(client, table.name) == {4}
+
+
 @pytest.mark.parametrize("history", ["finished", "interrupted", "replaced", "rewritten", "resumed"])
 def test_only_a_known_input_needs_restart_after_a_publication(shared_cluster, client, table,
                                                               tmp_path, history):
@@ -290,6 +314,36 @@ def test_long_batches_of_a_dropped_table_need_an_empty_one(client, table_name):
         client.import_batches(table_name, batches)
     table.delete_rows([19])
     assert (client.import_batches(table_name, batches).get_rows(IDS[:20])[0] == 1).all()
+
+
+def test_long_parts_can_be_imported_again_after_a_drop(client, table_name):
+    def import_part(first_id):
+        batches = [np.full((5, 2**17), first_id + index, np.float64) for index in range(4)]
+        return client.import_batches(table_name, batches, first_id=first_id)
+
+    for first_id in 0, 100:
+        import_part(first_id)
+    client.drop_table(table_name)
+    table = import_part(0)
+    table.put_rows([119], np.zeros((1, 2**17)))
+    with pytest.raises(slotkv.ImportFailedError, match="was created and written since"):
+        import_part(100)
+    table.delete_rows([119])
+    rows, found = import_part(100).get_rows(IDS[100:121])
+    assert found.sum() == 20
+    np.testing.assert_array_equal(rows[:20, -1], 100 + IDS[:20] // 5)
+
+
+def test_equal_rows_can_be_imported_after_a_rollback_between_their_versions(client, table_name):
+    versions = [client.import_batches(table_name, [make_rows(1)], new_version=True)
+                for _ in range(2)]
+    for version in *versions, versions[0]:
+        client.publish([version])
+    client.import_batches(table_name, [make_rows(1)])
+    versions[0].put_rows([7], make_rows(2, 1))
+    with pytest.raises(slotkv.ImportFailedError, match="rows have changed"):
+        client.import_batches(table_name, [make_rows(1)])
+    assert read_values(client, table_name) == {1, 2}
 
 
 def test_second_import_keeps_the_run_that_it_replaces_from_resuming(shared_cluster, client, table,

@@ -6,6 +6,7 @@ import pytest
 import slotkv
 from harness.batch_proxy import open_batch_proxy
 from harness.bulk import ArrayFiles, get_error, kill_process_when, start_cli
+from harness.catalog import encode_row_key
 from harness.programs import finish_process
 
 IDS = np.arange(3000)
@@ -54,12 +55,25 @@ def test_repetition_keeps_a_write_that_follows_its_comparison(shared_cluster, ta
 
 
 def test_second_import_writes_unchanged_rows(client, table_name):
-    table = client.import_batches(table_name, [make_rows(1)], ttl=3600)
+    table = client.import_batches(table_name, [make_rows(1)])
     cursor = client.take_cut()
     client.import_batches(table_name, [make_rows(1)])
     changed_ids = [row_id for changes in table.read_changes(cursor) for row_id in changes.ids]
     assert sorted(changed_ids) == list(IDS)
-    assert all(changes.expiry_times_ms.all() for changes in table.read_changes(cursor))
+
+
+@pytest.mark.parametrize("ttl", [600, 7200])
+def test_second_import_keeps_the_time_to_live_of_a_writer(shared_cluster, client, table_name, ttl):
+    table = client.import_batches(table_name, [make_rows(1)], ttl=3600)
+    table.put_rows([7], make_rows(1, 1), ttl=ttl)
+    node, key = shared_cluster.connect_to_node(), encode_row_key(table.version, 7)
+    with pytest.raises(slotkv.ImportFailedError, match="another time to live"):
+        client.import_batches(table_name, [make_rows(1)])
+    client.import_batches(table_name, [make_rows(1)], resume=True)
+    assert ttl - 600 < node.ttl(key) <= ttl
+    client.import_batches(table_name, [make_rows(1)], restart=True)
+    assert 3000 < node.ttl(key) <= 3600
+    assert read_values(client.import_batches(table_name, [make_rows(2)])) == {2}
 
 
 def test_second_import_writes_rows_of_the_maximum_size(client, table_name):

@@ -34,10 +34,8 @@ The rule also closed cases that no tester had shown: a finished import or `resto
 **What no rule can decide.**
 
 - *A run that stops before its first request,* by a pause or a kill, has left nothing in the cluster. The execution in which it continues or is repeated after another import equals, message for message, the one in which it was first started then, and there it must write. It overlaps the other import, so that order is a valid one. The same holds until it has recorded its input, for it has written nothing.
-- *Batches whose sent rows are a prefix of the import that replaced them.* The repetition and a new input with that prefix differ only in rows that the first run never sent.
-- *Unlimited history.* A catalog of bounded size has equal states for two histories, one with an input and one without. It must then guess or refuse new inputs for ever. The limit is 8,192 other inputs of the same name, against 1,024 jobs of any table before.
 
-For a table with a time to live, a second import renews a row with equal elements whose writer chose another time to live.
+I first listed two more cases here, and left a third open. They cannot be decided, but they [can be refused](late-repetition-counts-as-new.md).
 
 **Tests.** `tests/python/test_python_input_records.py`, `InputLogTest`, and `test_histories_match_the_model`, which repeats any earlier import at any time, and fails for each of its seeds without the fix.
 

@@ -20,4 +20,8 @@ A test also disproved the assumption that the condition includes optimizer state
 
 **Cost.** The second import sends each row twice, as value and as expected value, and starts from the beginning after an interruption. A refused one may have renewed some expiry times.
 
+**It still reset a time to live,** as a model's reading of that fix showed. On a table with a time to live, a client put an equal row with a shorter or longer one, and the second import replaced that. No row shows who has chosen its expiry time, so such a table now refuses the second import, and names `--restart` and `--resume`. A script that renews rows with an unchanged file must pass `--restart`. The test is `test_second_import_keeps_the_time_to_live_of_a_writer`.
+
+I considered recording the first import's start and end, and renewing only rows that expire one time to live after that interval. A writer's choice can fall into it too, and the condition of a write cannot express it. Never shortening an expiry time would still keep a row that a writer wanted gone.
+
 **Tests.** `test_repetition_keeps_a_write_that_follows_its_comparison` and `test_second_import_*` in `tests/python/test_python_repeated_imports.py`.

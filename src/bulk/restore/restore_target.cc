@@ -5,6 +5,7 @@
 #include "base/checksum.h"
 #include "base/throw_error.h"
 #include "bulk/format/reserved_keys.h"
+#include "bulk/job.h"
 #include "bulk/write_interrupt.h"
 #include "client/core/batch_access.h"
 #include "client/table/table_catalog.h"
@@ -201,6 +202,10 @@ std::optional<protocol::InputRecord> RestoreTarget::FindLastRun(
   std::optional<protocol::InputRecord> run;
   for (const protocol::InputRecord& record : catalog.inputs.trailer.value()) {
     if (record.identity == GetIdentity() && (record.is_finished || !has_other_part)) run = record;
+  }
+  if (!run && !has_other_part && catalog.has_forgotten_input.trailer &&
+      MayBeForgotten(client_, "", {{.identity = GetIdentity()}})) {
+    run.emplace();  // It may be unfinished, and precedes every publication.
   }
   return run;
 }
