@@ -12,4 +12,6 @@
 
 **Cost.** Two histories that create `n` tables together collide with a probability of about `n` in a million. The range of recently forgotten IDs grows from 2^16 to 2^22, which a random key meets with a probability of 2^-42. The IDs last for about three million controller processes. An old handle whose ID is above the new ones times out instead of getting `TableDroppedError`.
 
-**Test.** `test_handle_and_token_of_a_discarded_history_reach_nothing`.
+**What remains.** That collision. A row request has only the 41 bits of its table's ID, and the copy knows nothing of the discarded history. A gap that follows the wall clock only moves the collisions to other times. A client could compare its handles' names after it has lost all nodes, but that would put a catalog query before the row calls, and miss an equal name. I did not build it.
+
+**Tests.** `test_handle_and_token_of_a_discarded_history_reach_nothing`. `test_handle_of_a_discarded_history_reaches_no_table_with_its_id` forces equal gaps, and is expected to fail.

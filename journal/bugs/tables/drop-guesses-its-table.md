@@ -27,3 +27,14 @@ I considered letting the refusal finish the earlier drop. A loop that retries wo
 **No fix exists for that last case.** Take two executions. In both, a drop by name sends its last request, and a new table of that name is created and written. In the first, the process was killed before its exit, and its caller repeats it. In the second, it exited, and the caller now drops the new table on purpose. The nodes and the new process get the same messages in both, so they act alike: either the first loses the table, or the second does not drop it. A record after the exit is impossible, and a later request only moves the moment.
 
 An import escapes this by its contents, which differ for most new requests. A drop has none, so the safe reading would refuse *every* drop by name of a name that was ever dropped, which is the ordinary use. Only the caller can add the missing fact, with a handle or `--expected`. `test_blind_repetition_of_a_drop_keeps_a_new_table` is expected to fail.
+
+**A second reader** looked for the gap that the arguments about imports had: a refusal that affects few callers. None exists here.
+
+| Idea | Why it fails |
+|---|---|
+| Refusing only if the new table has rows | So has nearly every table that a job drops and creates again. |
+| Refusing only for some minutes after a drop | A repetition has no deadline, and a test suite reuses a name within a second. |
+| A file of the caller that the process removes last | A kill can follow the removal, `ssh` can lose the exit status, and the repetition can run on another host. |
+| Keeping the entry until the next drop of the name | That next drop is then always refused, or it is the repetition. |
+
+The argument holds on its stated condition, that a first drop by name must work without a flag.

@@ -26,3 +26,5 @@ Promises are not stored. A new process assumes that it has promised for every pu
 **A node that is down** made the freeze last for the whole outage. The objection in the table has an answer: on its way to the switch, such a node either gets a map in which it is down, or skips a map. In both cases it now assumes the promise, like a new process, so the controller need not ask it. A node that skips maps for another reason hides a new switch until its barrier too, for some tens of milliseconds. It never hides one that it has shown.
 
 A node that fails *after* etcd cannot be marked down, so the freeze still waits for it or for etcd. Its silence looks like that of a node which has the switch and shows it. The tests are `test_freeze_ends_while_etcd_and_one_node_are_down` and `FreezeReleaseTest.NodeThat*`.
+
+`test_freeze_ends_if_a_node_fails_after_etcd` shows that remainder, and is expected to fail. The promises of a majority would suffice if a node showed a switch only after a majority had confirmed that it has not promised. That adds a field to the synchronization of every query, and a round to `SLOTKV GETROWS`. It has not been tried.

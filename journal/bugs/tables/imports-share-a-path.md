@@ -26,3 +26,5 @@ The directory's checksum is not compared, since two parts can be staged in one d
 names the unfinished job. `test_only_its_own_ids_replace_a_migrated_import` uses the archive of a real 0.3.0 cluster, and fails without the fix.
 
 **A repetition with other IDs on another machine cannot be recognized.** It shares neither IDs, paths nor host with the interrupted run, so it sends what another part of the table would send. If it ended the first job, a table with a killed part would appear without that part's rows. The table therefore stays hidden, and the command names the job that hides it. `test_repetition_with_regenerated_ids_finishes_the_table` is expected to fail.
+
+**A second reader** found no gap. Ending the first job once its process is dead, or after a timeout, publishes a table whose killed part has yet to be repeated. Ending it if the new IDs include all that it has written fails too: its unsent IDs are unknown, and parts may overlap. The only sound case is an input that begins with the sent rows of a job with the same name, which the command already handles.

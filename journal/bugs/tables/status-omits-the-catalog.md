@@ -10,4 +10,6 @@
 
 **What remains.** Those commands still wait for the slot. Its replicas may hold a write that an older catalog admitted, which commits when they return, and the commands promise that no such write follows them. A file that only another node cannot write appears in that node's status.
 
+A second reader agrees for a publication and a takeover, whose next step depends on the barrier. A drop hides its table at once, and could return earlier only by no longer promising that its rows are deleted.
+
 **Tests.** `tests/integration/test_catalog_status.py`.
