@@ -32,7 +32,7 @@ COLD_KEYS = [f"{COLD_KEY_PREFIX}{index}{'-' * 20 * (index % 2)}" for index in ra
 TIMES_TO_LIVE_MS = (5, 50, 500, 5000)
 CLOCK_TOLERANCE_MS = 2
 # A change of leader delays expiry by one message, and a restart of all replicas by up to 150 ms.
-MAX_LOST_TIME_MS = 500
+MAX_LOST_TIME_MS = 150
 NEVER = 2**63 - 1
 # The cluster has the default topology. Only `leaders` may send MOVED or TRYAGAIN.
 REFUSALS = ("UNAVAILABLE", "CLUSTERDOWN")
