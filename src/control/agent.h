@@ -33,6 +33,12 @@ class AgentHost {
   virtual absl::Status CheckCluster(const std::string& /*cluster_id*/) const {
     return absl::OkStatus();
   }
+  // Fails if the node's logs are from another history than etcd's `map`. `stored_version` is the
+  // version of the node's own map.
+  virtual absl::Status CheckHistory(MapVersion /*stored_version*/,
+                                    const protocol::SlotMap& /*map*/) const {
+    return absl::OkStatus();
+  }
   // This process is registered as `incarnation`. Precedes the first PublishMap().
   virtual void OnRegistered(const std::string& cluster_id, Incarnation incarnation) = 0;
   // Hands `map` to every core. Versions increase, may skip, and all name this incarnation.

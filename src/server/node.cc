@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <map>
 #include <nlohmann/json.hpp>
 
 #include "base/check.h"
@@ -13,6 +14,7 @@
 #include "server/digest_service.h"
 #include "server/directory_migration.h"
 #include "server/health_monitor.h"
+#include "server/history_check.h"
 #include "server/load_monitor.h"
 #include "server/memory_budget.h"
 #include "server/node_catalog.h"
@@ -281,6 +283,14 @@ class WiredNode final : public Node,
     return CheckClusterId(identity_, cluster_id);
   }
 
+  absl::Status CheckHistory(MapVersion stored_version,
+                            const protocol::SlotMap& map) const override {
+    for (const auto& [index, commit] : newest_commits_) {
+      SLOTKV_RETURN_IF_ERROR(CheckNewestCommit(commit, index, stored_version, map));
+    }
+    return absl::OkStatus();
+  }
+
   void OnRegistered(const std::string& cluster_id, Incarnation incarnation) override {
     HandleDirectoryWrite(StoreClusterId(environment_.file_system, identity_, cluster_id));
     if (const absl::Status status = store_->FinishMigration(); !status.ok()) return Exit(status);
@@ -396,13 +406,21 @@ class WiredNode final : public Node,
     for (size_t index = 0; index < identity_.partition_count; ++index) {
       storage::PartitionIndex& tables = store_->GetIndex().GetPartition(index);
       key_count += tables.GetStats().key_count.Get();
-      environment_.control_loop.Post(index % cores_.size(), [this, &tables] {
+      environment_.control_loop.Post(index % cores_.size(), [this, index, &tables] {
         ShrinkIndex(budget_, identity_.partition_count, tables);
+        const NewestCommit commit =
+            FindNewestCommit(store_->GetPartition(index), index, identity_.partition_count);
+        environment_.loops[index % cores_.size()]->Post(
+            kControlLoop, [this, index, commit] { RecordNewestCommit(index, commit); });
       });
     }
     spdlog::info("node {} recovered {} keys in {} partitions", options_.node, key_count,
                  identity_.partition_count);
-    agent_->Start();
+  }
+
+  void RecordNewestCommit(size_t partition_index, NewestCommit commit) {
+    newest_commits_[partition_index] = commit;
+    if (newest_commits_.size() == identity_.partition_count) agent_->Start();
   }
 
   void OnCoreAppliedMap(LoopIndex core, MapVersion version) override {
@@ -453,7 +471,8 @@ class WiredNode final : public Node,
   bool is_registered_ = false;
   std::shared_ptr<const protocol::SlotMap> map_;  // Null until the registration is confirmed.
   size_t recovered_partition_count_ = 0;
-  std::vector<MapVersion> applied_map_versions_;  // By core.
+  std::map<size_t, NewestCommit> newest_commits_;  // At the start, by partition.
+  std::vector<MapVersion> applied_map_versions_;   // By core.
   std::unique_ptr<io::Timer> exit_timer_;
   bool is_shutting_down_ = false;
   bool has_exited_ = false;
