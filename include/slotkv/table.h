@@ -119,8 +119,9 @@ class RowCall;
 // 8 MiB. `timeout` applies to each batch. Each row is linearizable; a call is not atomic.
 // `statuses` receives the result of each row. The returned status is kOk if each of them is kOk or
 // kNotFound, kUnknownOutcome if any is, and otherwise the first failure. After a failed batch the
-// remaining rows are not sent, unless the status is kRowSizeMismatch or kResultOutOfRange. Once
-// DropTable() has returned, every row gets kTableDropped.
+// remaining rows are not sent. kRowSizeMismatch and kResultOutOfRange concern only their own row:
+// they stop no batch, and are returned only without another failure. Once DropTable() has
+// returned, every row gets kTableDropped.
 //
 // Each call throws TableError unless `rows` has GetRowBytes() bytes for each ID and `statuses` one
 // element for each ID.

@@ -74,7 +74,10 @@ class RequestError(Error):
     """At least one item of a call failed. Its other items may have succeeded."""
 
     status: Status
-    """UNKNOWN_OUTCOME if any item has that status, and otherwise the first failure."""
+    """UNKNOWN_OUTCOME if any item has that status, and otherwise the first failure.
+
+    ROW_SIZE_MISMATCH and RESULT_OUT_OF_RANGE count only if no item has another failure.
+    """
     statuses: NDArray[np.uint8] | None = None
     """The Status of each item, in the order of the request. None for a catalog request."""
     partial_result: Any = None

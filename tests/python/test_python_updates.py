@@ -221,6 +221,17 @@ def test_invalid_row_does_not_fail_the_later_batches(client, table):
     assert np.all(caught.value.partial_result[0][2:] == 2.0**127)
 
 
+def test_invalid_row_does_not_hide_the_failure_of_other_rows(client, table, table_name):
+    replaced = client.create_table(table_name + "2", "float32", 4)
+    client.publish([client.create_version(replaced.name, "float32", 4)])
+    table.put_rows([0], 3e38 * ONES)
+    client.put(get_documented_key(table, 1), b"short")
+    for invalid_id in 0, 1:
+        with pytest.raises(slotkv.TableReplacedError) as caught:
+            client.add_rows([(table, [invalid_id], 3e38 * ONES), (replaced, [1], ONES)])
+        assert np.all(caught.value.statuses != slotkv.Status.OK)
+
+
 def test_conditional_rows(table):
     rows = np.arange(8, dtype=np.float32).reshape(2, 4)
     assert table.put_rows([1], ONES) is None

@@ -238,7 +238,11 @@ Status RowCall::ComputeResult() const {
   for (const Part& part : parts_) {
     for (const Status status : part.statuses) {
       if (status == Status::kUnknownOutcome) return status;
-      if (IsFailure(status) && result == Status::kOk) result = status;
+      if (!IsFailure(status)) continue;
+      // A caller that skips invalid rows must still learn that other rows have failed.
+      if (result == Status::kOk || (IsCausedByValue(result) && !IsCausedByValue(status))) {
+        result = status;
+      }
     }
   }
   return result;
