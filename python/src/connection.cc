@@ -6,27 +6,42 @@
 #include "gil.h"
 
 namespace slotkv::python {
+namespace {
+
+// A new client asks all of its seeds at once, so it gets only a few more.
+std::vector<std::string> SampleNodeAddresses(const Client& client) {
+  constexpr size_t kFallbackSeedCount = 3;
+  std::vector<std::string> addresses;
+  std::ranges::sample(client.ListNodeAddresses(), std::back_inserter(addresses), kFallbackSeedCount,
+                      std::minstd_rand(std::random_device{}()));
+  return addresses;
+}
+
+}  // namespace
 
 void Connection::Connect() {
   options_.is_interrupted = [this] {
     return is_closed_ || Cancellation::IsThreadCancelled() || CheckSignals();
   };
   std::unique_ptr<Client> client;
-  std::vector<std::string> addresses;
+  std::vector<std::string> seeds;
   RunWithoutGil([&] {
     client = std::make_unique<Client>(options_);
-    addresses = client->ListNodeAddresses();
+    seeds = SampleNodeAddresses(*client);
   });
-  // A new client asks all of its seeds at once, so it gets only a few more.
-  constexpr size_t kFallbackSeedCount = 3;
-  std::ranges::sample(addresses, std::back_inserter(fallback_seeds_), kFallbackSeedCount,
-                      std::minstd_rand(std::random_device{}()));
-  for (const std::string& seed : fallback_seeds_) {
-    if (std::ranges::find(options_.seeds, seed) == options_.seeds.end())
-      options_.seeds.push_back(seed);
-  }
+  fallback_seeds_ = std::move(seeds);
   client_ = std::move(client);
   if (is_closed_) Close();
+}
+
+ClientOptions Connection::GetOptions() const {
+  ClientOptions options = options_;
+  RunWithoutGil([&] {
+    for (const std::string& seed : SampleNodeAddresses(*client_)) {
+      if (std::ranges::count(options.seeds, seed) == 0) options.seeds.push_back(seed);
+    }
+  });
+  return options;
 }
 
 void Connection::Close() {

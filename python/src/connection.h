@@ -35,8 +35,8 @@ class Connection {
   void Close();
 
   Client& GetClient() { return *client_; }
-  // For another client of this cluster. The seeds include GetFallbackSeeds().
-  const ClientOptions& GetOptions() const { return options_; }
+  // For another client of this cluster. The seeds include some of its present nodes.
+  ClientOptions GetOptions() const;
   // Some nodes of the cluster, through which a copy can connect while the caller's seeds are down.
   const std::vector<std::string>& GetFallbackSeeds() const { return fallback_seeds_; }
   // The handles are kept, so that a call need not allocate one.
