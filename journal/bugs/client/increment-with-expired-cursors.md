@@ -13,3 +13,25 @@ voter's search one by one and restart it, and no base is scanned before the firs
 
 A new base is always correct; a needless one costs bytes. The rule has a unit test, but no test reproduces the stall.
 `read_changes` still searches all three logs, since only its caller can take a base.
+
+## A few searches stalled all other slots
+
+**Found by** an hour's soak: full dumps took 26 to 35 s, and increments across a fault up to 189 s.
+
+**How it showed.** Four nodes of 128 MiB held 700,000 rows under 30,000 requests/s, and one restarted. That alone gave increments of 5 and 21 s. The stall also needed 6 MB/s of overwrites of 50 keys, which make the cleaner take recent segments.
+The increment was then unfinished after 130 s. A trace of each read showed a cycle:
+
+1. The searches of a few dozen slots took 20 s, and the sweep waited for them. The scans got 1 s between two sweeps.
+2. Meanwhile nobody read the other slots. Some lost their next entry, and needed a search in the next sweep.
+
+**Fix.** A sweep ends once its only unfinished reads are searches that have yielded nothing in a whole call. They are carried into the next sweep, so the other slots stay current and the scans get their share. `SearchProgress` judges the carried reads alone.
+The part is not ready while it carries one.
+
+After 35 s of writes and one restart, on busy processors, increments took 38 and 36 s instead of 94 s and over 120 s. The runs alternated.
+
+**Tried and dropped.** In the simulator, with logs that last under 1 s and searches that are delayed by 1 s, the fix took 43 s instead of 12 s: each call that searched expired other slots. Abandoning the searches when a newer cursor expires changed nothing.
+Real searches read at least four times as fast as the log grows, so they are short if the log is.
+
+**Cost.** While reads are carried, each sweep takes 1 to 2 s.
+
+**Test.** `SlowSearchForOneSlotOfAnIncrementDoesNotExpireTheOthers`, which also runs with the planted bug `sweep_awaits_slow_search`.

@@ -3,7 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <bitset>
+#include <ranges>
 
 #include "base/check.h"
 #include "base/instrumentation.h"
@@ -50,6 +50,7 @@ void PartCapture::SelectTables(std::span<const protocol::TableRecord> tables) {
 
 void PartCapture::RestartReads() {
   stream_reads_.clear();
+  carried_slots_.reset();
   sweep_time_ = Instant::min();
   needs_sweep_ = true;
   QueueScans();
@@ -61,14 +62,7 @@ bool PartCapture::Advance() {
     output_.SaveCheckpoint();
     checkpoint_time_ = GetTime() + kCheckpointInterval;
   }
-  if (GetTime() >= sweep_time_) {
-    // CoverCut() can leave reads unfinished. Two reads of one slot would reorder its changes.
-    stream_reads_.clear();
-    search_progress_ = {};
-    next_swept_slot_ = 0;
-    sweep_start_time_ = GetTime();
-    sweep_time_ = Instant::max();
-  }
+  if (GetTime() >= sweep_time_) StartSweep();
   const bool is_sweeping = sweep_time_ == Instant::max();
   // Later sweeps must keep up with the writers.
   const bool is_limited = !is_sweeping || has_backlog_;
@@ -76,14 +70,10 @@ bool PartCapture::Advance() {
   uint64_t record_count = 0;
   if (next_swept_slot_ < kSlotCount) {
     FindChangedSlots();
-  } else if (!stream_reads_.empty()) {
+  } else if (!stream_reads_.empty() && !has_only_slow_reads_) {
     record_count = ReadStreams();
   } else if (is_sweeping) {
-    // Saturated nodes make a sweep slow, so the scans get as much time.
-    const bool shares_time = !has_backlog_ && ready_id_ == 0;
-    sweep_time_ =
-        GetTime() + schedule_.FinishSweep(shares_time ? GetTime() - sweep_start_time_ : Duration{});
-    has_backlog_ = needs_sweep_ = false;
+    FinishSweep();
   } else if (scanner_.GetSlotCount() > 0) {
     record_count = scanner_.StoreBatch();
   } else {
@@ -93,8 +83,9 @@ bool PartCapture::Advance() {
   record_count_ += record_count;
   if (ready_id_ != 0) return true;
   const size_t slot_count = output_.GetSlots().size();
-  const size_t backlog_count =
-      has_backlog_ ? kSlotCount - next_swept_slot_ + stream_reads_.size() : 0;
+  const size_t backlog_count = has_backlog_ && carried_slots_.none()
+                                   ? kSlotCount - next_swept_slot_ + stream_reads_.size()
+                                   : carried_slots_.count();
   const size_t unfinished_count = std::min(scanner_.GetSlotCount() + backlog_count, slot_count);
   options_.reporter.on_progress(
       {"Wrote", "records", record_count_, 1 - ComputeFraction(unfinished_count, slot_count)});
@@ -106,6 +97,7 @@ bool PartCapture::CoverCut(std::span<const StreamPosition> cut,
                            absl::FunctionRef<void()> on_request) {
   next_swept_slot_ = kSlotCount;
   stream_reads_.clear();
+  carried_slots_.reset();
   sweep_time_ = Instant::min();
   for (SlotCapture& capture : output_.GetSlots()) {
     const uint64_t cut_sequence = cut[capture.GetSlot()].sequence;
@@ -134,12 +126,41 @@ Instant PartCapture::GetTime() const { return client::BatchAccess::GetTime(clien
 
 void PartCapture::QueueScans() {
   ready_id_ = 0;
-  std::erase_if(stream_reads_,
-                [this](const ChangeItem& item) { return !captures_[item.cursor.slot]->position; });
+  RemoveReads([this](const ChangeItem& item) { return !captures_[item.cursor.slot]->position; });
   scanner_.RemoveAllSlots();
   for (SlotCapture& capture : output_.GetSlots()) {
     if (output_.NeedsScan(capture)) scanner_.AddSlot(capture);
   }
+}
+
+void PartCapture::StartSweep() {
+  // CoverCut() can leave reads unfinished. Two reads of one slot would reorder its changes.
+  RemoveReads([this](const ChangeItem& item) { return !carried_slots_[item.cursor.slot]; });
+  if (carried_slots_.none()) search_progress_ = {};
+  has_only_slow_reads_ = false;
+  next_swept_slot_ = 0;
+  sweep_start_time_ = GetTime();
+  sweep_time_ = Instant::max();
+}
+
+void PartCapture::FinishSweep() {
+  for (const ChangeItem& item : stream_reads_) carried_slots_.set(item.cursor.slot);
+  needs_sweep_ = carried_slots_.any();
+  if (needs_sweep_) SLOTKV_PROBE("dump.read_is_carried");
+  // Saturated nodes and searches make a sweep slow, so the scans get as much time.
+  const bool shares_time = (!has_backlog_ || needs_sweep_) && ready_id_ == 0;
+  const Duration pause =
+      schedule_.FinishSweep(shares_time ? GetTime() - sweep_start_time_ : Duration{});
+  sweep_time_ = GetTime() + (needs_sweep_ && scanner_.GetSlotCount() == 0 ? Duration{} : pause);
+  has_backlog_ &= needs_sweep_;
+}
+
+void PartCapture::RemoveReads(absl::FunctionRef<bool(const ChangeItem&)> predicate) {
+  std::erase_if(stream_reads_, [&](const ChangeItem& item) {
+    if (!predicate(item)) return false;
+    carried_slots_.reset(item.cursor.slot);
+    return true;
+  });
 }
 
 void PartCapture::FindChangedSlots() {
@@ -151,7 +172,7 @@ void PartCapture::FindChangedSlots() {
   for (const ChangeCursor& end : ReadStreamEnds(client_, captures)) {
     const ChangeCursor cursor = captures_[end.slot]->position->ToCursor(end.slot);
     // An `end` that does not follow `cursor` suggests a forced recovery, which the read reports.
-    if (cursor != end)
+    if (cursor != end && !carried_slots_[end.slot])
       stream_reads_.push_back({cursor, std::max(end.sequence, cursor.sequence + 1)});
   }
 }
@@ -159,13 +180,17 @@ void PartCapture::FindChangedSlots() {
 void PartCapture::FetchChanges() {
   const Instant start_time = GetTime();
   ReadChanges(client_, MakeChangeOptions(output_.GetTableIds()), stream_reads_);
+  // The other reads' progress says nothing about that of carried ones.
+  auto items = stream_reads_ | std::views::filter([this](const ChangeItem& item) {
+                 return carried_slots_.none() || carried_slots_[item.cursor.slot];
+               });
   uint64_t entry_count = 0;
-  for (const ChangeItem& item : stream_reads_) {
+  for (const ChangeItem& item : items) {
     entry_count += item.cursor.sequence - captures_[item.cursor.slot]->position->sequence;
   }
-  if (!search_progress_.RecordRead(GetTime() - start_time, entry_count, stream_reads_.size()))
-    return;
-  for (ChangeItem& item : stream_reads_) {
+  const size_t item_count = std::ranges::distance(items);
+  if (!search_progress_.RecordRead(GetTime() - start_time, entry_count, item_count)) return;
+  for (ChangeItem& item : items) {
     if (item.status == Status::kOk && item.log_search.node != kNoNode && !item.is_at_end)
       item.status = Status::kCursorExpired;
   }
@@ -182,8 +207,15 @@ uint64_t PartCapture::ReadStreams() {
   });
   uint64_t record_count = 0;
   bool has_reset = false;
+  has_only_slow_reads_ = !SLOTKV_PLANTED_BUG("sweep_awaits_slow_search");
   for (const ChangeItem& item : stream_reads_) {
     SlotCapture& capture = *captures_[item.cursor.slot];
+    const bool is_carried = carried_slots_[item.cursor.slot];
+    const bool is_stuck =
+        item.log_search.node != kNoNode && item.cursor.sequence == capture.position->sequence;
+    has_only_slow_reads_ &=
+        item.status == Status::kCursorExpired ||
+        (item.status == Status::kOk && (item.is_at_end || is_carried || is_stuck));
     if (item.status == Status::kCursorExpired) {
       SLOTKV_PROBE("dump.slot_needs_new_base");
       if (++reset_counts_[item.cursor.slot] == kMaxResetCount) {
@@ -194,14 +226,14 @@ uint64_t PartCapture::ReadStreams() {
       }
       output_.ResetSlot(capture);
       has_reset = true;
+      if (!has_backlog_ && !is_carried) schedule_.RecordExpiry();
     } else if (item.status == Status::kOk) {
       record_count += output_.AppendChanges(capture, item);
     } else if (item.status != Status::kTimeout || !has_progressed) {
       ThrowReadFailure(fmt::format("read the changes of slot {}", item.cursor.slot), item.status);
     }
   }
-  std::erase_if(stream_reads_, [](const ChangeItem& item) { return item.is_at_end; });
-  if (has_reset && !has_backlog_) schedule_.RecordExpiry();
+  RemoveReads([](const ChangeItem& item) { return item.is_at_end; });
   if (has_reset) QueueScans();
   return record_count;
 }

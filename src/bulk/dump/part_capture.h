@@ -1,5 +1,7 @@
 #pragma once
 
+#include <bitset>
+
 #include "base/rate_limiter.h"
 #include "bulk/dump/base_scanner.h"
 #include "bulk/dump/search_progress.h"
@@ -10,8 +12,9 @@ namespace slotkv::bulk {
 // Reads the bases and the streams of a part's slots into a PartOutput.
 //
 // A *sweep* reads every started stream to its end. Sweeps alternate with the scans, and continue
-// until the cut, since the nodes retain changes only for a while. Every method throws if a slot
-// stays unavailable.
+// until the cut, since the nodes retain changes only for a while. For that reason no sweep waits
+// for a slow search of the nodes' logs: its read is *carried* into the next one. Every method
+// throws if a slot stays unavailable.
 class PartCapture {
  public:
   PartCapture(Client& client, PartOutput& output, const DumpOptions& options);
@@ -35,7 +38,10 @@ class PartCapture {
  private:
   Instant GetTime() const;
   void QueueScans();
+  void StartSweep();
+  void FinishSweep();
   void FindChangedSlots();  // Adds to `stream_reads_` for the next slots of the sweep.
+  void RemoveReads(absl::FunctionRef<bool(const ChangeItem&)> predicate);
   // Calls ReadChanges() for `stream_reads_`. An abandoned search gets kCursorExpired.
   void FetchChanges();
   uint64_t ReadStreams();  // Advances `stream_reads_`, and returns the count of the stored records.
@@ -45,11 +51,13 @@ class PartCapture {
   const DumpOptions& options_;
   BaseScanner scanner_;
   RateLimiter limiter_;
-  SearchProgress search_progress_;                  // Of the present sweep.
+  SearchProgress search_progress_;                  // Since the last sweep that carried no read.
   std::vector<SlotCapture*> captures_{kSlotCount};  // By slot. Null for those of other parts.
   size_t next_swept_slot_ = kSlotCount;
-  std::vector<ChangeItem> stream_reads_;  // Each has the `position` of its slot as its cursor.
-  bool has_backlog_ = true;               // Until the first sweep has ended.
+  std::vector<ChangeItem> stream_reads_;   // Each has the `position` of its slot as its cursor.
+  std::bitset<kSlotCount> carried_slots_;  // Each has an element of `stream_reads_`.
+  bool has_only_slow_reads_ = false;       // The sweep may carry all of `stream_reads_`.
+  bool has_backlog_ = true;                // Until a sweep has ended all of its reads.
   bool needs_sweep_ = true;  // Before the part is ready. A cut that is not covered sets it too.
   SweepSchedule schedule_;
   std::vector<uint8_t> reset_counts_ = std::vector<uint8_t>(kSlotCount);  // By slot.

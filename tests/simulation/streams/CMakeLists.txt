@@ -1,1 +1,1 @@
-slotkv_add_test(streams_simulation_test slotkv_simulation_cluster)
+slotkv_add_test(streams_simulation_test slotkv_simulation_cluster slotkv_bulk)

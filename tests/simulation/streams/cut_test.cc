@@ -1,7 +1,8 @@
-// What cuts cost writers and readers, and when they succeed, in simulated time.
+// What cuts cost writers and readers, and when they and streams succeed, in simulated time.
 #include <gmock/gmock.h>
 
 #include "base/instrumentation.h"
+#include "bulk/dump/dump.h"
 #include "client/core/batch_access.h"
 #include "client/stream/stream_caller.h"
 #include "protocol/slot_hash.h"
@@ -117,6 +118,17 @@ class TestCluster {
       return request.node == node ? context_.random.DrawDuration(delay) : Duration{};
     });
   }
+
+  // Delays each read of a log that is for `slot` alone.
+  void DelayLogReads(SlotId slot, Duration delay) {
+    std::string bitmap(protocol::kSlotBitmapBytes, '\0');
+    protocol::AddSlotToBitmap(bitmap, slot);
+    coordinator_.SetStreamDelay([=](const client::StreamRequest& request) {
+      return request.item.ends_with(bitmap) ? delay : Duration{};
+    });
+  }
+
+  const std::string& GetKey(SlotId slot) const { return keys_.at(slot); }
 
   Latencies writes;
   Latencies gets;
@@ -294,6 +306,34 @@ TEST(CutTest, ExpiredCursorIsReportedBeforeAWholeLogIsRead) {
     EXPECT_EQ(status, Status::kCursorExpired);
     EXPECT_LT(cluster.GetTime() - start_time, 15s);
   });
+}
+
+// Returns how many slots need a new base, if one has expired and the search for it is slow.
+uint64_t CountNewBasesBesideSlowSearch() {
+  TestCluster cluster(3, /*slot_count=*/16);
+  const std::filesystem::path directory =
+      std::filesystem::path(testing::TempDir()) / fmt::format("slow-search-{}", getpid());
+  create_directories(directory);
+  cluster.RunClient([&](Client& client) {
+    bulk::ExecuteDump(client, {.path = directory / "full"});
+    for (int count = 0; count < 12'000; ++count)
+      ASSERT_EQ(client.Put(cluster.GetKey(0), "value"), Status::kOk);
+  });
+  cluster.StartLoad(50ms);
+  cluster.DelayLogReads(/*slot=*/0, 2s);
+  bulk::DumpResult result;
+  cluster.RunClient([&](Client& client) {
+    result = bulk::ExecuteDump(
+        client, {.path = directory / "increment", .previous_path = directory / "full"});
+  });
+  remove_all(directory);
+  return result.new_base_count;
+}
+
+TEST(CutTest, SlowSearchForOneSlotOfAnIncrementDoesNotExpireTheOthers) {
+  EXPECT_EQ(CountNewBasesBesideSlowSearch(), 1);
+  const instrumentation::ScopedPlantedBug bug("sweep_awaits_slow_search");
+  EXPECT_GT(CountNewBasesBesideSlowSearch(), 1);
 }
 
 // See journal/measurements/streams/cuts-and-streams.md. It takes minutes.
