@@ -37,6 +37,15 @@ def test_pinned_node_reloads_its_password(cluster, password_path):
     assert not is_accepted(cluster, OLD_PASSWORD)
 
 
+def test_local_commands_use_the_password_file_of_their_nodes(cluster, password_path):
+    del cluster.programs.environment["SLOTKV_PASSWORD"]
+    cluster.run_local("start", f"--base-port={cluster.base_port}", "--cores=1", "--memory=64MiB",
+                      "--disk=128MiB", f"--server-option=password_file={password_path}")
+    cluster.run_local("stop-node", "--node=0")
+    cluster.run_local("start-node", "--node=0")
+    assert is_accepted(cluster, OLD_PASSWORD)
+
+
 def test_reload_of_a_deeply_dotted_key_fails(cluster, password_path, tmp_path):
     path = tmp_path / "credentials.toml"
     path.write_text("")

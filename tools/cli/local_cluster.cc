@@ -264,6 +264,10 @@ AdminClient LocalCluster::CreateAdminClient(int node) const {
     flags.tls = {layout_.GetTlsPath("ca.pem"), layout_.GetTlsPath("node.pem"),
                  layout_.GetTlsPath("node.key")};
   }
+  // A password in the environment comes first, since running nodes may have an earlier file's.
+  if (flags.Load().password.empty()) {
+    flags.password_file = layout_.settings.FindServerOption("password_file");
+  }
   return {layout_.GetNode(node).GetAddress(), flags.Load()};
 }
 

@@ -50,6 +50,11 @@ void LocalSettings::SetServerOption(const std::string& option) {
   if (separator_index + 1 < option.size()) server_options.push_back(option);
 }
 
+std::string LocalSettings::FindServerOption(const std::string& key) const {
+  const auto option = std::ranges::find(server_options, GetServerFlag(key), GetServerFlag);
+  return option == server_options.end() ? "" : option->substr(option->find('=') + 1);
+}
+
 std::string ProcessLayout::GetAddress(size_t port_index) const {
   return fmt::format("127.0.0.1:{}", ports.at(port_index));
 }

@@ -42,6 +42,8 @@ struct LocalSettings {
   int GetNodeCapacity() const;
   // KEY=VALUE replaces the saved value of that key, and KEY= removes it.
   void SetServerOption(const std::string& option);
+  // Returns the value of the server option `key`, or an empty string.
+  std::string FindServerOption(const std::string& key) const;
 };
 
 // Everything that is needed to start one process.
