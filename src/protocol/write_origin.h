@@ -16,13 +16,16 @@ enum class OriginKind : uint8_t {
   // Stands for any write of the connection through `sequence`, to the slot of `fingerprint`.
   kSlotSummary = 1,
   kSummary = 2,  // The same for all slots.
-  kSettled = 3,  // No write of the connection through `sequence` has to be remembered.
+  // No write of the connection through `sequence` needs a record, and none through the sequence in
+  // `fingerprint` has to be remembered for its series.
+  kSettled = 3,
   kAcknowledged =
       4,  // The client's host has the replies through `sequence`, and a later pipeline has begun.
   kListSummary = 5,  // Like kSummary, for only the writes of all kList origins.
   kList = 6,         // Its first 24 bytes are six short fingerprints.
   kPipeline =
       7,  // A pipeline that the connection may have in progress (docs/formats/replication.md).
+  kSettledWrite = 8,  // A settled write of an unfinished series.
 };
 
 // WriteOrigin::flags.
@@ -30,6 +33,10 @@ inline constexpr uint8_t kHungUpFlag = 1;         // The client had already clos
 inline constexpr uint8_t kVariableReplyFlag = 2;  // The type of the reply depends on the key.
 inline constexpr uint8_t kAcknowledgedFlag = 4;   // It also stands for OriginKind::kAcknowledged.
 inline constexpr uint8_t kFirstPipelineFlag = 8;  // It outdates the earlier kPipeline origins.
+// The write is in a *series*: pipelines that may be the pieces of one, because none of them is
+// short enough to show that the client has awaited its replies.
+inline constexpr uint8_t kSeriesFlag = 16;
+inline constexpr uint8_t kNewWriteFlag = 32;  // The leader has found that it is no resend.
 
 struct WriteOrigin {
   static constexpr int kSlotShift = 50;
@@ -45,6 +52,8 @@ struct WriteOrigin {
     return uint64_t{slot} << kSlotShift | source_id % kSourceCount << kSourceShift |
            (command_hash >> (64 - kSourceShift) & ~kNoEffectBit);
   }
+  // Returns the fingerprint without the source, which is equal for equal commands from any address.
+  uint64_t GetCommandHash() const { return fingerprint & ~((kSourceCount - 1) << kSourceShift); }
   SlotId GetSlot() const { return fingerprint >> kSlotShift; }
   // Returns the slot and 18 bits of the hash of the command.
   uint32_t GetShortFingerprint() const {
@@ -67,7 +76,7 @@ struct WriteOrigin {
 };
 static_assert(sizeof(WriteOrigin) == 32);
 
-// Equal for pipelines from one client address that begin with the same writes.
+// Equal for pipelines that begin with the same writes.
 struct PipelineId {
   static constexpr uint32_t kPrefixWriteCount = 16;
 
@@ -87,6 +96,7 @@ struct WritePosition {
 
   uint32_t index = 0;
   std::array<Start, 3> starts{};
+  uint64_t pipeline_sequence = 0;  // Of the first write of its pipeline.
 };
 
 // Calls `visit(origin)` for each whole WriteOrigin in `origins`.

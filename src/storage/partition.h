@@ -111,7 +111,7 @@ struct RecoveryReport {
   std::vector<Request> recent_requests;
   // At least the timestamp of every other request that was ever committed or installed.
   uint64_t forgotten_timestamp_ms = 0;
-  // The encoded protocol::WriteOrigins of the log, without those that a kSettled one covers.
+  // The encoded protocol::WriteOrigins of the log that protocol::OriginCollector selects.
   std::string unsettled_origins;
   // Not OK if damage may have hidden a record. The file was then set aside, and the partition is
   // empty.

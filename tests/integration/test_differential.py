@@ -20,12 +20,14 @@ VALKEY_WORDS = {"IFEQ", "DELIFEQ"}
 
 
 class Connection:
-    def __init__(self, stream):
+    def __init__(self, stream, convert_name=str):
+        self._convert_name = convert_name
         self._stream = stream
         self._reader = stream.makefile("rb")
 
     def execute_commands(self, commands):
         """Sends `commands` as one pipeline, and returns their replies."""
+        commands = [[self._convert_name(name), *arguments] for name, *arguments in commands]
         self._stream.sendall(b"".join(
             encode_command(*(str(word).encode() for word in command)) for command in commands))
         return [self._read_reply() for _ in commands]
@@ -52,9 +54,8 @@ class Comparison:
         self._cluster = cluster
         self.node = Connection(cluster.open_socket(0))
 
-    def reconnect(self, source_host):
-        self.node = Connection(socket.create_connection(
-            ("127.0.0.1", self._cluster.base_port), TIMEOUT_SECONDS, (source_host, 0)))
+    def reconnect(self, convert_name=str):
+        self.node = Connection(self._cluster.open_socket(0), convert_name)
 
     def select_protocol(self, version):
         for connection in (self.node, self._reference):
@@ -203,9 +204,9 @@ def test_random_pipelines_on_values_that_a_restart_has_left_on_flash(
     cluster.run_local("start")
     cluster.wait_until_settled()
     # The resend guard knows this address's writes from before the crash, but none of these keys.
-    comparison.reconnect("127.0.0.1")
+    comparison.reconnect()
     compare_random_commands(comparison, [f"{key}new" for key in keys], range(6000, 7000))
-    comparison.reconnect("127.0.0.2")  # No write then counts as a resend.
+    comparison.reconnect(str.lower)  # No write then equals one from before the crash.
     comparison.compare_replies([["PEXPIRETIME", key] for key in keys])
     compare_random_commands(comparison, keys, range(3000, 6000))
     assert cluster.connect_to_node(0).info()["flash_reads"] > 0

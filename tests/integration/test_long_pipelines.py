@@ -8,7 +8,8 @@ import pytest
 
 from harness.known_bugs import expect_known_bug, mark_known_bug
 from harness.programs import MIB
-from test_lost_replies import OBSERVER, OK, RECEIVER, REFUSAL, execute_command
+from test_lost_replies import (OBSERVER, OK, RECEIVER, REFUSAL, connect_from_host,
+                               execute_command)
 
 WRITE_COUNT = 12_000  # The guard of a 64 MiB node holds 2,300 acknowledged writes.
 KEYS = [b"key%d" % index for index in range(WRITE_COUNT)]
@@ -140,10 +141,16 @@ def test_killed_load_may_be_repeated_with_other_values(cluster, observer):
         assert set(replies[16:]) == {OK}
 
 
-@mark_known_bug("only the start of a pipeline identifies its forgotten writes")
 def test_resend_from_the_middle_revives_no_key(cluster, observer):
     lose_pipeline(cluster, observer, reset_connection)
     with connect_to_node(cluster, OBSERVER) as (connection, reader):
-        replies = send_in_pieces(connection, reader, WRITES[1:])
-    with expect_known_bug():
-        assert set(replies) == {REFUSAL}
+        assert set(send_in_pieces(connection, reader, WRITES[1:])) == {REFUSAL}
+
+
+def test_other_address_has_refusals_of_its_own(cluster, observer):
+    lose_pipeline(cluster, observer, reset_connection)
+    for source_host, expected_reply in [("127.0.0.2", REFUSAL), ("127.0.0.1", REFUSAL),
+                                        ("127.0.0.3", OK)]:
+        with connect_from_host(cluster, source_host) as connection, \
+                connection.makefile("rb") as reader:
+            assert set(send_in_pieces(connection, reader, WRITES)) == {expected_reply}

@@ -12,7 +12,7 @@ import pytest
 import redis
 
 from harness.bulk import import_client_package
-from harness.programs import MIB, wait_until
+from harness.programs import MIB, TIMEOUT_SECONDS, wait_until
 from harness.wire import encode_command
 from test_tls import open_tls_socket
 
@@ -35,6 +35,11 @@ def execute_command(connection, *command):
     connection.sendall(encode_command(*command))
     with connection.makefile("rb") as reader:
         return reader.readline()
+
+
+def connect_from_host(cluster, source_host):
+    return socket.create_connection(("127.0.0.1", cluster.base_port + OBSERVER), TIMEOUT_SECONDS,
+                                    (source_host, 0))
 
 
 def execute_once(cluster, *command):

@@ -1,4 +1,4 @@
-# Open: a stalled link ends a slow pipeline
+# A stalled link ended a slow pipeline
 
 **Found by** an independent model tester of recorded histories.
 
@@ -8,4 +8,6 @@
 
 **Not tried.** For redis-py, keep the long starts if the last piece exceeds its buffer cutoff of 6,000 bytes, which marks a chunk of a longer pipeline. Removing the rule would also end the wrong answer, at the price of those refusals; the right answer should win unless the first option gives both.
 
-**Test.** `bug_link_outage_forgets_slow_pipeline`, expected to fail.
+**Fix.** A [filter of all writes](resend-from-an-untracked-start.md) ignores that rule.
+
+**Test.** `test_resend_of_a_second_slow_pipeline_revives_no_key[reset_when_idle]`.

@@ -44,12 +44,11 @@ killed and repeated within 60 s gets `UNKNOWNOUTCOME` once for the writes of its
 | A node stops beside an idle client, whose job then runs again. | All of the job's pipelines counted as one that was lost. | After 1 s without input and with all replies acknowledged, only the last one counts. |
 | A replica restarts during the resend. | It applied its share twice. | Claims are logged, and a report no longer resets a recovered pipeline to "nothing forgotten". Both were found by reading, and fixed together. |
 
-**Still open.** A resend that begins in the middle, or is spread over several connections, of writes that the guard has forgotten. For that
+**Left open then**, and [fixed later](resend-from-an-untracked-start.md). A resend that begins in the middle, or is spread over several connections, of writes that the guard has forgotten. For that
 the earlier argument holds: the client may have read any number of replies, so every one of the writes can be the first that it resends, and no
 bounded table tells them all from new writes. ioredis resends like this, but it reads replies as they arrive, so its event loop must have
 stalled in the middle. A slow sender is also missed if it fails during a pause of over 1 s, or if a pause within its pipeline is longer than
-the one before it and the previous pipeline had 512 bytes or more. The same tester showed that with pauses of 30 ms
-(`bug_second_slow_pipeline_is_forgotten`). Keeping all of redis-py's writes while the guard has room would narrow it, and was not tried. A core keeps one pipeline per 32 writes of its capacity.
+the one before it and the previous pipeline had 512 bytes or more. The same tester showed that with pauses of 30 ms. A core keeps one pipeline per 32 writes of its capacity.
 
-**Tests.** `tests/integration/test_long_pipelines.py`, whose `test_resend_from_the_middle_revives_no_key` is expected to fail;
+**Tests.** `tests/integration/test_long_pipelines.py`,
 `ForgottenPipelineTest`, `PipelineHistoryTest` and `BurstsOfOtherConnectionsDoNotDisplaceAShortPipeline`.

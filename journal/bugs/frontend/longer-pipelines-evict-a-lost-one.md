@@ -13,6 +13,6 @@
 | Protect all of them | A restart loses a whole pool of idle connections. For 60 s, no long pipeline would fit, and the next restart could apply it twice. |
 | Evict a lost one only if all four candidates are lost | The connections of one crashed node are neighbours in the table. |
 
-**What remains.** A pipeline can be displaced before its loss is known, or if lost ones fill over half of the table. The table is bounded, so some limit stays. An independent model tester of this fix showed the first case with an idle pool of 150 connections, in 6 of 6 runs (`bug_full_table_omits_lost_pipeline`, expected to fail). Not tried: keeping the writes of a pipeline that did not fit, or evicting those of long-idle connections first.
+**What remains.** A pipeline can be displaced before its loss is known, or if lost ones fill over half of the table. The table is bounded, so some limit stays. An independent model tester of this fix showed the first case with an idle pool of 150 connections, in 6 of 6 runs. A [filter of all writes](resend-from-an-untracked-start.md) now stands behind the table (`test_resend_beside_an_idle_pool_with_longer_pipelines_revives_no_key`).
 
 **Tests.** `LongerPipelinesDoNotEvictALostOne` and `LongerPipelinesDoNotEvictAClaim` fail without the fix. `LostPipelinesLeaveHalfOfTheTableToLongerOnes` checks the opposite error. The tester's script held in 3 of 3 runs, beside one that broke on the earlier programs.

@@ -314,9 +314,9 @@ size_t Connection::ProcessInput(std::string_view input) {
     const Instant previous_time =
         std::exchange(arrival_time_, stalled_bytes_ == 0 ? slice_time_ : core_.GetLoop().GetTime());
     if (HasSentAllReplies() && !shedder_.IsPermanent()) {
-      const bool may_continue = std::exchange(client_.pipeline_bytes, 0) >= kMinPipelinePieceBytes;
+      is_in_series_ = std::exchange(client_.pipeline_bytes, 0) >= kMinPipelinePieceBytes;
       client_.pipeline_pause = std::max(
-          client_.pipeline_pause, may_continue ? arrival_time_ - previous_time : Duration::max());
+          client_.pipeline_pause, is_in_series_ ? arrival_time_ - previous_time : Duration::max());
       pipeline_start_time_ = arrival_time_;
       has_pipeline_write_ = false;
       is_drained_ |= core_.IsStopping() && CanDetectPipelineEnd();
@@ -325,6 +325,7 @@ size_t Connection::ProcessInput(std::string_view input) {
     min_arrival_time_ = drain_time_;
     if (!stream_->HasPendingInput()) drain_time_ = arrival_time_;
     stalled_bytes_ = input.size();
+    is_in_series_ |= client_.pipeline_bytes + input.size() >= kMinPipelinePieceBytes;
     consumed_bytes += session_->ProcessInput(input.substr(consumed_bytes));
     core_.GetRequestMonitor().FinishInput(*this, /*was_stalled=*/false);
   }

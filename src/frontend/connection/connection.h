@@ -48,6 +48,8 @@ class Connection final : public RequestContext, private io::StreamHandler {
   // Records that a RESP write starts. For the first of a pipeline, it returns the longest pause of
   // the input since the previous write, or Duration::max() if the client has awaited its replies.
   std::optional<Duration> TakePipelinePause();
+  // Returns whether the current input is in a series; see protocol::kSeriesFlag.
+  bool IsInSeries() const { return is_in_series_; }
   // Returns whether the node is stopping, and has finished the last pipeline of this connection.
   bool IsDrained() const { return is_drained_; }
   // Returns whether the client may resend commands although its host acknowledges all output.
@@ -150,6 +152,7 @@ class Connection final : public RequestContext, private io::StreamHandler {
   bool has_recent_input_ = false;  // While closing.
   bool is_awaiting_input_ = true;
   bool has_pipeline_write_ = false;
+  bool is_in_series_ = false;
   bool is_drained_ = false;
   Buffering buffering_ = Buffering::kNotStarted;
   bool is_interrupted_ = false;

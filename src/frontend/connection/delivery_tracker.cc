@@ -63,7 +63,7 @@ void DeliveryTracker::StartWrite(Connection& connection, PendingWrite& write,
   }
   const bool has_hung_up = stream.HasPeerHungUp();
   const uint64_t source_id = connection.GetClient().source_id;
-  uint64_t hash = source_id;
+  uint64_t hash = 0;
   for (const std::string_view argument : arguments) {
     hash = ComputeChecksum(AsBytes(std::array{hash, ComputeChecksum(argument)}));
   }
@@ -73,9 +73,11 @@ void DeliveryTracker::StartWrite(Connection& connection, PendingWrite& write,
        .sequence = writer.last_sequence,
        .node = core_.GetNode().options.node,
        .core = core_.GetLoop().GetIndex(),
-       .flags = static_cast<uint8_t>(has_hung_up ? protocol::kHungUpFlag : 0),
+       .flags = static_cast<uint8_t>((has_hung_up ? protocol::kHungUpFlag : 0) |
+                                     (connection.IsInSeries() ? protocol::kSeriesFlag : 0)),
        .silence = MeasureSilence(writer)});
   write.resp_position = writer.pipelines.AddWrite(write.write_origin, pause);
+  write.resp_position.pipeline_sequence = writer.report.pipeline_sequence;
 }
 
 void DeliveryTracker::SkipCommands(Connection& connection, size_t count) {

@@ -52,7 +52,9 @@ class DeliveryTracker final : public replication::DeliveryReporter {
  private:
   // Sequences and times are as in replication::DeliveryReport.
   struct Writer {
-    replication::ConnectionReport BuildReport() const { return {report, pipelines.BuildReports()}; }
+    replication::ConnectionReport BuildReport() const {
+      return {report, pipelines.BuildReports(), pipelines.GetWriteCount()};
+    }
 
     Connection* connection = nullptr;  // Null while it moves to this core.
     replication::DeliveryReport report;

@@ -27,7 +27,7 @@ void PipelineHistory::Start::AddWrite(uint32_t hash) {
 
 protocol::WritePosition PipelineHistory::AddWrite(const protocol::WriteOrigin& origin,
                                                   std::optional<Duration> pause) {
-  const auto hash = static_cast<uint32_t>(ComputeChecksum(AsBytes(origin.fingerprint)));
+  const auto hash = static_cast<uint32_t>(ComputeChecksum(AsBytes(origin.GetCommandHash())));
   is_idle_ = false;
   connection_start_.AddWrite(hash);
   for (size_t level = 0; level < starts_.size(); ++level) {

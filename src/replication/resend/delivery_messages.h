@@ -66,6 +66,7 @@ using PipelineReports = std::array<PipelineReport, 4>;
 
 struct ConnectionReport : DeliveryReport {
   PipelineReports pipelines{};  // All zero if the reporter has forgotten the connection.
+  uint64_t write_count = 0;     // The protocol::WritePosition::index of its next write.
 };
 
 // The frontend of one core. Threads: that core.

@@ -41,6 +41,7 @@ void DeliveryPoller::SendAwaitedQueries(Instant now) {
     if (std::exchange(connection.is_awaited, false)) {
       connection.wait_start_time = std::min(connection.wait_start_time, now);
     }
+    connection.unanswered_query_time = std::min(connection.unanswered_query_time, now);
     AppendFixed(queries[connection.reporter], id);
   }
   requested_ids_.clear();

@@ -21,6 +21,10 @@ constexpr Duration kExpirySweepInterval = std::chrono::seconds(10);
 constexpr Duration kMaxResendPause = std::chrono::seconds(10);  // Between two writes of one core.
 // A connection with at most this many records keeps them while busier ones cause memory pressure.
 constexpr uint32_t kProtectedRecordCount = 16;
+// A pool can pass on a connection that has been idle for this long, for a resend.
+constexpr Duration kNewWriteLifetime = std::chrono::seconds(1);
+// This connection stands for the series that did not fit. It counts as lost.
+constexpr WriteOrigin kMergedSeriesOrigin{.connection_id = UINT64_MAX, .node = kNoNode};
 // The bits of a summary's fingerprint that hold its age in ms. A summary of a lost connection also
 // refuses new writes, so a copy or a restart must not renew it.
 constexpr uint64_t kSummaryAgeMask = UINT16_MAX;
@@ -44,6 +48,21 @@ WriteOrigin MakeOrigin(const OriginConnection& connection, OriginKind kind, uint
                        uint64_t sequence) {
   return {fingerprint, connection.id, sequence, connection.reporter.node, connection.reporter.loop,
           kind};
+}
+
+bool IsForeign(const WriteOrigin& origin, const OriginConnection& connection) {
+  return origin.GetSource() != connection.source;
+}
+
+// Write indexes wrap around.
+bool IsIndexBefore(uint32_t index, uint32_t other) {
+  return static_cast<int32_t>(index - other) < 0;
+}
+
+void ExtendSeries(OriginSeries& series, const OriginSeries& other) {
+  series.first_sequence = std::min(series.first_sequence, other.first_sequence);
+  series.last_sequence = std::max(series.last_sequence, other.last_sequence);
+  series.time = std::max(series.time, other.time);
 }
 
 // Returns a summary for any connection and address. Its ID is new, so no settlement covers it.
@@ -81,12 +100,14 @@ Instant OriginTable::Record::GetTime(Instant now) const {
 }
 
 OriginTable::OriginTable(size_t memory_bytes)
-    : capacity_(memory_bytes / 4 * 3 / kRecordBytes),
+    // The records take half of the memory, in B-tree nodes that are three quarters full.
+    : capacity_(memory_bytes / 2 / 4 * 3 / sizeof(Record)),
       filter_(memory_bytes / 4),
-      pipelines_(std::max<size_t>(capacity_ / 32, 4)) {}
+      pipelines_(std::max<size_t>(capacity_ / 32, 4)),
+      sketch_(memory_bytes / 4, kMinResendWindow, kResendWindow) {}
 
 size_t OriginTable::GetMaxUsage() const {
-  return capacity_ + kConnectionCost * (std::min(capacity_, kMaxBurstCount) + 1) +
+  return capacity_ + kConnectionCost * (std::min(capacity_, kMaxBurstCount) + 2) +
          (kPipelineCost + kConnectionCost) * pipelines_.GetCapacity();
 }
 
@@ -113,6 +134,8 @@ void OriginTable::AddOrigin(const WriteOrigin& origin, uint32_t ordinal, Instant
   }
   if (origin.kind == OriginKind::kWrite) {
     AddRecord(origin, {.ordinal = ordinal}, now);
+  } else if (origin.kind == OriginKind::kSettledWrite) {
+    AddSeriesWrite(origin, now);
   } else if (origin.kind == OriginKind::kPipeline) {
     AddPipeline(origin, now);
   } else if (origin.kind == OriginKind::kList) {
@@ -131,6 +154,15 @@ void OriginTable::AddOrigin(const WriteOrigin& origin, uint32_t ordinal, Instant
     filter_.AddAllSlots();
     AddSummary(origin, now);
   }
+  if ((origin.flags & protocol::kNewWriteFlag) == 0) return;
+  if (const auto entry = connections_.find(origin.connection_id); entry != connections_.end()) {
+    OriginConnection& connection = entry->second;
+    if (std::exchange(connection.new_write_time, now) < now - kNewWriteLifetime ||
+        origin.sequence < connection.new_write_sequence) {
+      connection.new_write_sequence = origin.sequence;
+    }
+    if (now >= connection.series.resend_deadline) connection.series.resend_end_index.reset();
+  }
 }
 
 void OriginTable::AddRecord(const WriteOrigin& origin, Record record, Instant now) {
@@ -142,18 +174,118 @@ void OriginTable::AddRecord(const WriteOrigin& origin, Record record, Instant no
       records_.size() >= std::min(capacity_, kMaxBurstCount)) {
     SLOTKV_PROBE("resend.write_summarized");
     if (SLOTKV_PLANTED_BUG("full_guard_drops_write")) return;
-    return AddSummary(origin, now);
+    AddSummary(origin, now);
+    return AddSeriesWrite(origin, now);
   }
   OriginConnection& connection = GetConnection(origin);
   connection.write_time = now;
+  AddSeriesWrite(origin, now);
   connection.last_sequence = std::max(connection.last_sequence, origin.sequence);
   // The log must have the settlement after the write.
   connection.is_settlement_unsaved |= origin.sequence <= connection.settled_sequence;
-  record.fingerprint = origin.fingerprint;
+  record.fingerprint = origin.GetCommandHash();
+  record.is_in_series = (origin.flags & protocol::kSeriesFlag) != 0 ? 1 : 0;
   record.connection_id = origin.connection_id;
   record.sequence = origin.sequence;
   record.time_ms = now.time_since_epoch() / std::chrono::milliseconds(1);
   connection.reference_count += records_.insert(record).second ? 1 : 0;
+}
+
+void OriginTable::AddSeriesWrite(const WriteOrigin& origin, Instant now) {
+  if ((origin.flags & protocol::kSeriesFlag) == 0) return;
+  sketch_.AddFingerprint(origin.fingerprint & ~WriteOrigin::kNoEffectBit, now);
+  const bool has_room = HasRoomForConnection(origin.connection_id);
+  OriginConnection& connection = GetConnection(has_room ? origin : kMergedSeriesOrigin);
+  const bool is_settled = !has_room || origin.kind == OriginKind::kSettledWrite;
+  ExtendSeries(connection.series, {is_settled ? 0 : origin.sequence, origin.sequence, now});
+  connection.write_time = now;
+}
+
+void OriginTable::FinishSeries(OriginConnection& connection) {
+  if (connection.series.IsEmpty()) return;
+  connection.finished_series_sequence =
+      std::max(connection.finished_series_sequence, connection.series.last_sequence);
+  connection.is_settlement_unsaved = true;
+  unswept_count_ = records_.size();
+  connection.series = {};
+}
+
+void OriginTable::ExpireSeries(Instant now) {
+  const size_t max_count = std::max(std::min(capacity_, kMaxBurstCount) / 2, capacity_ / 8);
+  const auto has_only_series = [this](const OriginConnection& connection) {
+    return !connection.series.IsEmpty() && connection.reference_count == 0 &&
+           !connection.HasSummary() && pipelines_.GetPipelines(connection.id).empty();
+  };
+  const Duration window = series_only_count_ > max_count / 4 * 3 ? kMinResendWindow : kResendWindow;
+  series_only_count_ = 0;
+  OriginSeries merged;
+  bool has_series = false;
+  for (auto& [id, connection] : connections_) {
+    if (connection.liveness == ClientLiveness::kClosed ||
+        now >=
+            std::min(connection.series.time + kMinResendWindow, connection.write_time + window)) {
+      FinishSeries(connection);
+    }
+    has_series |= !connection.series.IsEmpty();
+    if (!has_only_series(connection)) continue;
+    if (series_only_count_ < max_count || id == kMergedSeriesOrigin.connection_id) {
+      ++series_only_count_;
+    } else {
+      ExtendSeries(merged, {0, 1, std::exchange(connection.series, {}).time});
+    }
+  }
+  if (!merged.IsEmpty()) {
+    OriginConnection& connection = GetConnection(kMergedSeriesOrigin);
+    ExtendSeries(connection.series, merged);
+    connection.write_time = now;
+  }
+  has_series ? sketch_.DropOldFingerprints(now) : sketch_.Clear();
+}
+
+void OriginTable::VisitSeriesMatches(const WriteOrigin& origin,
+                                     const protocol::WritePosition& position, Instant now,
+                                     absl::FunctionRef<bool(const Match&)> visit) {
+  const auto own = connections_.find(origin.connection_id);
+  Instant new_write_time = Instant::min();
+  bool is_resending = false;
+  if (own != connections_.end()) {
+    const OriginConnection& connection = own->second;
+    if (connection.new_write_sequence < origin.sequence) new_write_time = connection.new_write_time;
+    if (const std::optional<uint32_t> end_index = connection.series.resend_end_index) {
+      is_resending = IsIndexBefore(position.index, *end_index);
+      if (!is_resending) new_write_time = std::max(new_write_time, connection.series.time);
+    }
+  }
+  if ((!is_resending && new_write_time >= now - kNewWriteLifetime) ||
+      !sketch_.MayContain(origin.fingerprint)) {
+    return;
+  }
+  for (auto& [id, other] : connections_) {
+    const bool is_match = id == origin.connection_id
+                              ? is_resending
+                              : other.series.first_sequence <= other.settled_sequence &&
+                                    !other.series.IsEmpty() &&
+                                    other.liveness != ClientLiveness::kClosed &&
+                                    (!IsForeign(origin, other) || other.reporter.node == kNoNode) &&
+                                    new_write_time < other.write_time - kNewWriteLifetime;
+    // With this sequence, a refusal gets a record.
+    if (is_match && !visit({.connection = other,
+                            .fingerprint = origin.GetCommandHash(),
+                            .sequence = UINT64_MAX,
+                            .is_in_sketch = true})) {
+      return;
+    }
+  }
+}
+
+bool OriginTable::IsRepeatedByItsConnection(const WriteOrigin& origin,
+                                            const protocol::WritePosition& position) const {
+  return std::ranges::any_of(std::array{uint64_t{0}, WriteOrigin::kNoEffectBit}, [&](uint64_t bit) {
+    const Record first{origin.GetCommandHash() | bit, origin.connection_id};
+    const auto record = records_.lower_bound(first);
+    return record != records_.end() &&
+           *record < Record{first.fingerprint, first.connection_id, position.pipeline_sequence};
+  });
 }
 
 void OriginTable::AddPipeline(const WriteOrigin& origin, Instant now) {
@@ -175,6 +307,17 @@ void OriginTable::AddPipeline(const WriteOrigin& origin, Instant now) {
 
 void OriginTable::ApplyPipelines(OriginConnection& connection, const ConnectionReport& report,
                                  Instant now) {
+  OriginSeries& series = connection.series;
+  if (!connection.HasEnded()) series.time = now;
+  if (series.resend_end_index && report.write_count != 0 &&
+      !IsIndexBefore(report.write_count, *series.resend_end_index)) {
+    series.resend_deadline = Instant::min();
+  }
+  // The client has awaited a reply after the series, and gone on.
+  if (series.last_sequence < std::min(report.pipelines.back().sequence, report.consumed_sequence) &&
+      now >= series.resend_deadline) {
+    FinishSeries(connection);
+  }
   if (report.pipelines.front().write_count == 0 ||
       report.report_time < connection.pipeline_report_time) {
     return;
@@ -216,10 +359,12 @@ std::vector<OriginTable::Match> OriginTable::FindPipelineMatches(
     const uint32_t offset = position.index - start_index;
     const bool is_prefix = offset < protocol::PipelineId::kPrefixWriteCount;
     const bool is_own = id == origin.connection_id;
+    const bool is_foreign = IsForeign(origin, connection);
     if (has_claim || (is_own ? pipeline.resend_index != start_index
                              : pipeline.sequence > connection.settled_sequence ||
                                    connection.liveness == ClientLiveness::kClosed ||
-                                   (is_prefix && pipeline.refused_offsets[offset]))) {
+                                   (is_foreign && pipeline.has_foreign_claim) ||
+                                   (is_prefix && pipeline.refused_offsets[is_foreign][offset]))) {
       return;
     }
     // A resend can outlast the window.
@@ -230,32 +375,42 @@ std::vector<OriginTable::Match> OriginTable::FindPipelineMatches(
     has_claim = is_own;
     if (has_claim) matches.clear();  // An equal pipeline is left for its own resend.
     // The refusal of a write of the prefix gets a record, like that of a remembered write.
-    matches.push_back({connection, origin.fingerprint, is_prefix ? UINT64_MAX : 0,
+    matches.push_back({connection, origin.GetCommandHash(), is_prefix ? UINT64_MAX : 0,
                        connection.acknowledged_sequence + 1, Instant::min()});
   });
   return matches;
 }
 
 void OriginTable::ClaimPipelines(const WriteOrigin& origin, const protocol::WritePosition& position,
-                                 const OriginConnection& connection, Instant now) {
+                                 OriginConnection& connection, Instant now) {
+  // Another host may only have sent equal writes, so the pipeline stays for its own address.
+  const bool is_foreign = IsForeign(origin, connection);
   std::vector<Pipeline> claims;
   pipelines_.VisitMatches(position, [&](uint64_t id, Pipeline& pipeline, uint32_t start_index) {
     if (id != connection.id || id == origin.connection_id ||
-        pipeline.sequence > connection.settled_sequence) {
+        pipeline.sequence > connection.settled_sequence ||
+        (is_foreign && pipeline.has_foreign_claim)) {
       return;
     }
     if (const uint32_t offset = position.index - start_index;
         offset < protocol::PipelineId::kPrefixWriteCount) {
-      pipeline.refused_offsets[offset] = true;
+      pipeline.refused_offsets[is_foreign][offset] = true;
     } else {
+      pipeline.has_foreign_claim |= is_foreign;
       claims.push_back({{pipeline.id, 0, pipeline.write_count}, now, start_index});
     }
   });
   for (const Pipeline& claim : claims) {
-    pipelines_.RemovePipelines(connection.id,
-                               [&](const Pipeline& pipeline) { return pipeline.id == claim.id; });
+    if (!is_foreign) {
+      pipelines_.RemovePipelines(connection.id,
+                                 [&](const Pipeline& pipeline) { return pipeline.id == claim.id; });
+      FinishSeries(connection);
+    }
     pipelines_.AddPipeline(origin.connection_id, claim);
     OriginConnection& claimant = GetConnection(origin);
+    ExtendSeries(claimant.series, {0, origin.sequence, now});
+    claimant.series.resend_end_index = claim.resend_index.value_or(0) + claim.write_count;
+    claimant.series.resend_deadline = now + kMinResendWindow;
     claimant.write_time = now;
     claimant.has_had_pipeline = claimant.is_settlement_unsaved = true;
   }
@@ -309,6 +464,7 @@ void OriginTable::AddSummary(WriteOrigin origin, Instant now) {
 }
 
 void OriginTable::ApplyReport(OriginConnection& connection, const DeliveryReport& report) {
+  connection.unanswered_query_time = Instant::max();
   if (report.acknowledged_sequence > connection.acknowledged_sequence) {
     connection.acknowledged_sequence = report.acknowledged_sequence;
     connection.wait_start_time = Instant::max();
@@ -334,33 +490,33 @@ void OriginTable::Settle(OriginConnection& connection, uint64_t sequence) {
 }
 
 bool OriginTable::MayContain(const WriteOrigin& origin) const {
-  const auto record = records_.lower_bound({origin.fingerprint});
+  const auto record = records_.lower_bound({origin.GetCommandHash()});
   return filter_.MayContain(origin) ||
          (record != records_.end() &&
-          record->fingerprint <= (origin.fingerprint | WriteOrigin::kNoEffectBit));
+          record->fingerprint <= (origin.GetCommandHash() | WriteOrigin::kNoEffectBit));
 }
 
 void OriginTable::VisitMatches(const WriteOrigin& origin, bool includes_ineffective,
                                absl::FunctionRef<bool(const Match&)> visit) {
-  if (!VisitRecords(origin.fingerprint, origin.connection_id, visit) ||
-      (includes_ineffective && !VisitRecords(origin.fingerprint | WriteOrigin::kNoEffectBit,
-                                             origin.connection_id, visit)) ||
+  if (!VisitRecords(origin.GetCommandHash(), origin, visit) ||
+      (includes_ineffective &&
+       !VisitRecords(origin.GetCommandHash() | WriteOrigin::kNoEffectBit, origin, visit)) ||
       !filter_.MayContain(origin)) {
     return;
   }
   for (auto& [id, connection] : connections_) {
     if (id == origin.connection_id || !connection.HasSummary() ||
-        (connection.source != origin.GetSource() && connection.reporter.node != kNoNode) ||
+        (IsForeign(origin, connection) && connection.reporter.node != kNoNode) ||
         !filter_.MayBelongTo(origin, id)) {
       continue;
     }
-    if (!visit({connection, origin.fingerprint, 0, connection.acknowledged_sequence + 1,
+    if (!visit({connection, origin.GetCommandHash(), 0, connection.acknowledged_sequence + 1,
                 Instant::min()}))
       return;
   }
 }
 
-bool OriginTable::VisitRecords(uint64_t fingerprint, uint64_t excluded_id,
+bool OriginTable::VisitRecords(uint64_t fingerprint, const WriteOrigin& origin,
                                absl::FunctionRef<bool(const Match&)> visit) {
   // Thousands of connections can share a fingerprint. Both containers are sorted by their IDs, so
   // the next element is tried before each search.
@@ -380,7 +536,12 @@ bool OriginTable::VisitRecords(uint64_t fingerprint, uint64_t excluded_id,
   for (; is_at_fingerprint(); ++entry) {
     if (entry->first != record->connection_id) entry = connections_.find(record->connection_id);
     OriginConnection& connection = entry->second;
-    if (connection.id != excluded_id && skip_through(connection.settled_sequence)) {
+    bool has_record =
+        connection.id != origin.connection_id && skip_through(connection.settled_sequence);
+    while (has_record && record->has_foreign_refusal != 0 && IsForeign(origin, connection)) {
+      has_record = skip_through(record->sequence);
+    }
+    if (has_record) {
       Match match{connection, fingerprint, record->sequence};
       if (skip_through(connection.acknowledged_sequence)) {
         match.unacknowledged_sequence = record->sequence;
@@ -394,18 +555,23 @@ bool OriginTable::VisitRecords(uint64_t fingerprint, uint64_t excluded_id,
 }
 
 void OriginTable::RecordRefusal(const WriteOrigin& origin, const Match& match, Instant now) {
-  match.connection.reference_count -=
-      records_.erase({match.fingerprint, match.connection.id, match.sequence});
+  if (const auto record = records_.find({match.fingerprint, match.connection.id, match.sequence});
+      record != records_.end() && IsForeign(origin, match.connection)) {
+    record->has_foreign_refusal = 1;
+  } else if (record != records_.end()) {
+    records_.erase(record);
+    --match.connection.reference_count;
+  }
   if (match.sequence == 0 || SLOTKV_PLANTED_BUG("forget_refused_resend")) return;
   WriteOrigin replacement = origin;
-  replacement.fingerprint = match.fingerprint;
+  replacement.fingerprint |= match.fingerprint & WriteOrigin::kNoEffectBit;
   AddRecord(replacement, {.is_refusal = 1}, now);
 }
 
 bool OriginTable::HasRefusal(const WriteOrigin& origin) const {
   return std::ranges::any_of(std::array{uint64_t{0}, WriteOrigin::kNoEffectBit}, [&](uint64_t bit) {
     const auto record =
-        records_.find({origin.fingerprint | bit, origin.connection_id, origin.sequence});
+        records_.find({origin.GetCommandHash() | bit, origin.connection_id, origin.sequence});
     return record != records_.end() && record->is_refusal != 0;
   });
 }
@@ -433,6 +599,12 @@ std::string OriginTable::CarryOrigins(absl::FunctionRef<bool(SlotId)> includes_s
   return origins;
 }
 
+bool OriginTable::IsInUnfinishedSeries(const Record& record) const {
+  const OriginConnection& connection = connections_.at(record.connection_id);
+  return record.is_in_series != 0 && record.sequence > connection.finished_series_sequence &&
+         !connection.series.IsEmpty();
+}
+
 std::string OriginTable::EncodeOrigins(std::vector<const Record*>& records, OriginKind summary_kind,
                                        SlotId slot, size_t max_bytes, Instant now) const {
   std::string origins = EncodePipelines(max_bytes / 4, now);
@@ -445,8 +617,11 @@ std::string OriginTable::EncodeOrigins(std::vector<const Record*>& records, Orig
   const auto is_answered = [&](const Record* record) {
     return record->sequence <= connections_.at(record->connection_id).answered_sequence;
   };
+  std::vector<const Record*> settled_records;
   std::erase_if(records, [&](const Record* record) {
-    return record->sequence <= connections_.at(record->connection_id).settled_sequence;
+    if (record->sequence > connections_.at(record->connection_id).settled_sequence) return false;
+    if (IsInUnfinishedSeries(*record)) settled_records.push_back(record);
+    return true;
   });
   const bool has_all_slots = summary_kind == OriginKind::kSummary;
   const bool has_filter_bits = has_all_slots ? filter_.HasAnySlot() : filter_.HasSlot(slot);
@@ -506,11 +681,18 @@ std::string OriginTable::EncodeOrigins(std::vector<const Record*>& records, Orig
     AppendLists(origins, fingerprints);
     summary_kind = OriginKind::kListSummary;
   }
-  for (const Record* const record : records) {
-    WriteOrigin origin = MakeOrigin(connections_.at(record->connection_id), OriginKind::kWrite,
-                                    record->fingerprint, record->sequence);
-    origin.flags = is_answered(record) ? protocol::kAcknowledgedFlag : 0;
+  const auto append_record = [&](const Record* record, OriginKind kind, uint8_t flags) {
+    const OriginConnection& connection = connections_.at(record->connection_id);
+    WriteOrigin origin =
+        MakeOrigin(connection, kind,
+                   record->fingerprint | WriteOrigin::MakeFingerprint(0, connection.source, 0),
+                   record->sequence);
+    origin.flags = flags | (IsInUnfinishedSeries(*record) ? protocol::kSeriesFlag : 0);
     AppendFixed(origins, origin);
+  };
+  for (const Record* const record : records) {
+    append_record(record, OriginKind::kWrite,
+                  is_answered(record) ? protocol::kAcknowledgedFlag : 0);
   }
   const bool is_anonymous = summaries.size() > max_summary_count;
   for (const auto& [id, summary] : summaries) {
@@ -522,6 +704,11 @@ std::string OriginTable::EncodeOrigins(std::vector<const Record*>& records, Orig
         summary.sequence);
     AppendFixed(origins, is_anonymous ? MakeAnonymous(origin) : origin);
     if (is_anonymous) break;
+  }
+  for (const Record* const record : settled_records) {
+    if (origins.size() + sizeof(WriteOrigin) > max_bytes) break;
+    append_record(record, OriginKind::kSettledWrite, 0);
+    records.push_back(record);
   }
   return origins;
 }
@@ -537,10 +724,14 @@ std::string OriginTable::FinishInterval(Instant now) {
     }
     has_summary |= connection.HasSummary();
     ExpirePipelines(connection, now);
+  }
+  ExpireSeries(now);
+  for (auto& [id, connection] : connections_) {
     const size_t old_bytes = settlements.size() + acknowledgements.size();
     if (std::exchange(connection.is_settlement_unsaved, false)) {
       AppendFixed(settlements,
-                  MakeOrigin(connection, OriginKind::kSettled, 0, connection.settled_sequence));
+                  MakeOrigin(connection, OriginKind::kSettled, connection.finished_series_sequence,
+                             connection.settled_sequence));
     }
     // After a restart, all its records would otherwise need room, or a summary.
     const uint64_t sequence = std::min(connection.answered_sequence, connection.last_sequence);
@@ -559,7 +750,7 @@ std::string OriginTable::FinishInterval(Instant now) {
   pipelines_.ProtectPipelines([this](uint64_t id) { return connections_.at(id).HasEnded(); });
   std::erase_if(connections_, [this](const auto& entry) {
     return entry.second.reference_count == 0 && !entry.second.HasSummary() &&
-           pipelines_.GetPipelines(entry.first).empty();
+           entry.second.series.IsEmpty() && pipelines_.GetPipelines(entry.first).empty();
   });
   if (!has_summary) filter_.Clear();
   if (now >= expiry_sweep_time_) {
@@ -572,6 +763,7 @@ std::string OriginTable::FinishInterval(Instant now) {
 size_t OriginTable::ComputeMinBusyCount() const {
   std::array<size_t, 33> usages{};  // By the bit width of a connection's record count.
   for (const auto& [id, connection] : connections_) {
+    if (connection.reference_count == 0 && !connection.series.IsEmpty()) continue;
     usages[std::bit_width(connection.reference_count)] +=
         connection.reference_count + kConnectionCost;
   }
@@ -607,7 +799,9 @@ void OriginTable::SweepRecords(size_t count, Instant now) {
     if (now - record->GetTime(now) > (is_nearly_full ? kMinResendWindow : kResendWindow)) {
       Settle(connection, record->sequence);
     }
-    if (record->sequence > connection.settled_sequence) {
+    // A sketch cannot be copied, so the records of a series stay while there is room.
+    if (record->sequence > connection.settled_sequence ||
+        (GetUsage() <= capacity_ / 4 && IsInUnfinishedSeries(*record))) {
       ++record;
     } else {
       --connection.reference_count;

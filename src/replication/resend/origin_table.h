@@ -11,6 +11,7 @@
 #include "replication/resend/delivery_messages.h"
 #include "replication/resend/fingerprint_filter.h"
 #include "replication/resend/pipeline_table.h"
+#include "replication/resend/write_sketch.h"
 
 namespace slotkv::replication {
 
@@ -18,6 +19,21 @@ namespace slotkv::replication {
 // short. Linux gives up a connection after 15.4 min of retransmissions.
 inline constexpr Duration kResendWindow = std::chrono::minutes(20);
 inline constexpr Duration kMinResendWindow = std::chrono::seconds(60);
+
+// The writes of one connection that are in series (protocol::kSeriesFlag). Its client may resend
+// from any of them, even after they are settled.
+struct OriginSeries {
+  bool IsEmpty() const { return last_sequence == 0; }
+
+  uint64_t first_sequence = UINT64_MAX;
+  uint64_t last_sequence = 0;
+  Instant time;  // When the connection was last known to be open.
+  // Set if the connection resends another one's pipeline, which ends before this write index. It
+  // has then taken over that series.
+  std::optional<uint32_t> resend_end_index;
+  // Until then, or until a report shows that end, other connections may send the rest.
+  Instant resend_deadline = Instant::min();
+};
 
 // What a replica knows about the connection of a RESP client.
 struct OriginConnection {
@@ -53,6 +69,12 @@ struct OriginConnection {
   uint64_t open_time = 0;
   // When the first query with `is_awaited` was sent since a report last showed progress.
   Instant wait_start_time = Instant::max();
+  Instant unanswered_query_time = Instant::max();  // The first awaited one since the last report.
+  OriginSeries series;
+  uint64_t finished_series_sequence = 0;  // No series through it has to be remembered.
+  // Of the first and the last of its latest writes with protocol::kNewWriteFlag, without a pause.
+  uint64_t new_write_sequence = UINT64_MAX;
+  Instant new_write_time = Instant::min();
 };
 
 // The RESP writes of one core's slots whose replies may not have been delivered. A write is
@@ -61,6 +83,8 @@ struct OriginConnection {
 // final pipeline of a connection with few writes. A write that still does not
 // fit is *summarized*: its connection then stands for every fingerprint of its address in a filter.
 // A client may resend a settled write with the rest of its pipeline, which a PipelineTable detects.
+// That knows only a few of the writes with which a resend may begin, so a WriteSketch also has
+// every write of a series. More such writes make it match more new ones, but never miss a resend.
 class OriginTable {
  public:
   // The oldest unsettled write of one connection that equals another connection's write.
@@ -72,6 +96,7 @@ class OriginTable {
     // it was added.
     uint64_t unacknowledged_sequence = 0;
     Instant unacknowledged_time = Instant::max();
+    bool is_in_sketch = false;  // Only the WriteSketch matches, so the write is probably settled.
   };
 
   explicit OriginTable(size_t memory_bytes);
@@ -79,7 +104,7 @@ class OriginTable {
   size_t GetCapacity() const { return capacity_; }  // In records, like GetUsage().
   size_t GetUsage() const {
     return records_.size() + kPipelineCost * pipelines_.GetCount() +
-           kConnectionCost * connections_.size();
+           kConnectionCost * (connections_.size() - series_only_count_);
   }
   size_t GetMaxUsage() const;  // Without the connections that only have parked writes.
   std::map<uint64_t, OriginConnection>& GetConnections() { return connections_; }
@@ -108,7 +133,16 @@ class OriginTable {
                                          const protocol::WritePosition& position, Instant now);
   // Like RecordRefusal(), for the pipelines of `connection` that the write may repeat.
   void ClaimPipelines(const protocol::WriteOrigin& origin, const protocol::WritePosition& position,
-                      const OriginConnection& connection, Instant now);
+                      OriginConnection& connection, Instant now);
+
+  // Like VisitMatches(), for the connections of the write's address that have a partly settled
+  // series which it may repeat. A resend consists of old writes, so none matches after a new one.
+  void VisitSeriesMatches(const protocol::WriteOrigin& origin,
+                          const protocol::WritePosition& position, Instant now,
+                          absl::FunctionRef<bool(const Match&)> visit);
+  // Returns whether an earlier pipeline of the write's own connection has an equal write.
+  bool IsRepeatedByItsConnection(const protocol::WriteOrigin& origin,
+                                 const protocol::WritePosition& position) const;
 
   // Both encode at most `max_bytes` of unsettled writes for AddOrigin(): those of `slot`, or those
   // of the slots of `includes_slot` that only log segments below `min_ordinal` hold. The latter are
@@ -129,18 +163,25 @@ class OriginTable {
     Instant GetTime(Instant now) const;  // When it was added, rounded down.
     bool operator<(const Record& other) const { return GetKey() < other.GetKey(); }
 
-    uint64_t fingerprint = 0;
+    uint64_t fingerprint = 0;  // See protocol::WriteOrigin::GetCommandHash().
     uint64_t connection_id = 0;
     uint64_t sequence = 0;
-    mutable uint32_t ordinal : 31 = 0;
+    mutable uint32_t ordinal : 29 = 0;
     uint32_t is_refusal : 1 = 0;
+    uint32_t is_in_series : 1 = 0;
+    // The write has caused its one refusal for other addresses, but not yet for its own.
+    mutable uint32_t has_foreign_refusal : 1 = 0;
     uint32_t time_ms = 0;  // Wraps around.
   };
-  static constexpr size_t kRecordBytes = 2 * sizeof(Record);  // A B-tree node can be half empty.
   static constexpr size_t kConnectionCost = 3;
   static constexpr size_t kPipelineCost = 2;
 
   void AddRecord(const protocol::WriteOrigin& origin, Record record, Instant now);
+  // Adds the write to `sketch_` and to the series of its connection.
+  void AddSeriesWrite(const protocol::WriteOrigin& origin, Instant now);
+  void FinishSeries(OriginConnection& connection);
+  // Drops the series that have expired, and merges those that exceed the table.
+  void ExpireSeries(Instant now);
   void AddSummary(protocol::WriteOrigin origin, Instant now);
   void AddPipeline(const protocol::WriteOrigin& origin, Instant now);
   void ExpirePipelines(const OriginConnection& connection, Instant now);
@@ -154,8 +195,9 @@ class OriginTable {
   // most.
   size_t ComputeMinBusyCount() const;
   void SweepRecords(size_t count, Instant now);
-  bool VisitRecords(uint64_t fingerprint, uint64_t excluded_id,
+  bool VisitRecords(uint64_t fingerprint, const protocol::WriteOrigin& origin,
                     absl::FunctionRef<bool(const Match&)> visit);
+  bool IsInUnfinishedSeries(const Record& record) const;
   // Leaves in `records` those that are encoded one by one.
   std::string EncodeOrigins(std::vector<const Record*>& records, protocol::OriginKind summary_kind,
                             SlotId slot, size_t max_bytes, Instant now) const;
@@ -165,6 +207,10 @@ class OriginTable {
   std::map<uint64_t, OriginConnection> connections_;
   FingerprintFilter filter_;
   PipelineTable pipelines_;
+  WriteSketch sketch_;
+  // The connections that had nothing but a series at the last FinishInterval(). They have a limit
+  // of their own, so that an idle pool displaces no records.
+  size_t series_only_count_ = 0;
   uint64_t overflow_connection_id_ = 0;  // Stands for the connections that did not fit.
   Record sweep_cursor_;
   size_t unswept_count_ = 0;

@@ -30,8 +30,10 @@ class PipelineTable {
     // Set if it is another connection's pipeline, whose resend begins at this write index.
     std::optional<uint32_t> resend_index;
     // The writes of the prefix that have had their refusal. They do not identify the pipeline yet.
-    std::bitset<protocol::PipelineId::kPrefixWriteCount> refused_offsets;
-    bool is_protected = false;  // From eviction; see ProtectPipelines().
+    // Writes from the connection's address use the first set, and all others the second.
+    std::array<std::bitset<protocol::PipelineId::kPrefixWriteCount>, 2> refused_offsets;
+    bool has_foreign_claim = false;  // A resend from another address has had its refusals.
+    bool is_protected = false;       // From eviction; see ProtectPipelines().
   };
 
   // Beyond `capacity`, a pipeline replaces a shorter, unprotected one, or is dropped.

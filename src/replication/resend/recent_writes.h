@@ -25,8 +25,8 @@ class RecentWrites {
       newer_.clear();
       newer_.reserve(generation_size_);
     }
-    newer_[origin.fingerprint & ~protocol::WriteOrigin::kNoEffectBit].AddWrite(origin.connection_id,
-                                                                               now);
+    newer_[origin.GetCommandHash() & ~protocol::WriteOrigin::kNoEffectBit].AddWrite(
+        origin.connection_id, now);
     Entry& summary = newer_summary_[origin.GetSource() % kSourceGroupCount];
     summary.AddWrite(origin.connection_id, std::max(now, summary.time));
   }
@@ -42,7 +42,7 @@ class RecentWrites {
   Instant FindTimeOfOthers(const protocol::WriteOrigin& origin) const {
     Instant time = Instant::min();
     for (const Generation* const generation : {&newer_, &older_}) {
-      const auto entry = generation->find(origin.fingerprint);
+      const auto entry = generation->find(origin.GetCommandHash());
       if (entry == generation->end()) continue;
       time = std::max(time, entry->second.GetTimeOfOthers(origin.connection_id));
     }

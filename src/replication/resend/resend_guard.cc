@@ -62,16 +62,17 @@ bool ResendGuard::IsUnrelated(const WriteOperation& operation) {
       GetArrivalTime(operation) - kMinClientTimeout > send_time) {
     return false;
   }
-  if (!table_.FindPipelineMatches(origin, operation.resp_position, GetArrivalTime(operation))
-           .empty()) {
-    return false;
-  }
-  if (!table_.MayContain(origin)) return true;
-  bool has_match = table_.HasRefusal(origin);
-  table_.VisitMatches(origin, /*includes_ineffective=*/true, [&](const OriginTable::Match&) {
+  const Instant arrival_time = GetArrivalTime(operation);
+  bool has_match =
+      !table_.FindPipelineMatches(origin, operation.resp_position, arrival_time).empty();
+  const auto record_match = [&](const OriginTable::Match&) {
     has_match = true;
     return false;
-  });
+  };
+  table_.VisitSeriesMatches(origin, operation.resp_position, arrival_time, record_match);
+  if (has_match || !table_.MayContain(origin)) return !has_match;
+  has_match = table_.HasRefusal(origin);
+  table_.VisitMatches(origin, /*includes_ineffective=*/true, record_match);
   return !has_match;
 }
 
@@ -92,6 +93,8 @@ WriteDecision ResendGuard::CheckWrite(Replica& replica, const WriteOperation& op
         other_time == Instant::min() ? Duration() : core_.host.GetTime() - other_time);
     core_.sweeps.ScheduleRetry(replica);  // The tick frees the index of the uncommitted keys.
     decision.has_effect = effect == WriteEffect::kChange || effect == WriteEffect::kRenewal;
+    decision.is_new = effect == WriteEffect::kChange &&
+                      !table_.IsRepeatedByItsConnection(origin, operation.resp_position);
     const Finding examined = ExamineWrite(operation, effect, /*stops_early=*/false, now);
     // Only here is `decision` current, and with it the type of a variable reply.
     const Finding finding =
@@ -134,10 +137,13 @@ ResendGuard::Finding ResendGuard::ExamineWrite(const WriteOperation& operation, 
   bool is_done = has_probe;
   const auto check_match = [&](const OriginTable::Match& match) {
     if (is_done) return false;
-    const Evidence evidence =
-        &match.connection == &connection
-            ? Evidence::kInDoubt
-            : AwaitReport(match.connection, CheckForResend(write, match), now);
+    Evidence evidence =
+        &match.connection == &connection ? Evidence::kInDoubt : CheckForResend(write, match);
+    if (evidence == Evidence::kIncomplete) {
+      evidence = match.is_in_sketch && match.connection.liveness == ClientLiveness::kOpen
+                     ? AwaitAnyReport(match.connection, now)
+                     : AwaitReport(match.connection, now);
+    }
     finding.evidence = std::max(finding.evidence, evidence);
     if (evidence == Evidence::kInDoubt) finding.match.emplace(match);
     is_done = evidence == Evidence::kInDoubt || (evidence == Evidence::kIncomplete && stops_early);
@@ -146,6 +152,12 @@ ResendGuard::Finding ResendGuard::ExamineWrite(const WriteOperation& operation, 
   table_.VisitMatches(origin, effect == WriteEffect::kChange, check_match);
   std::ranges::for_each(table_.FindPipelineMatches(origin, operation.resp_position, now),
                         check_match);
+  // The other matches come first, since a refusal uses them up. The sketch cannot forget a write,
+  // so it lets a client repeat one that has had its reply.
+  if (!is_done && finding.evidence < Evidence::kIncomplete &&
+      !table_.IsRepeatedByItsConnection(origin, operation.resp_position)) {
+    table_.VisitSeriesMatches(origin, operation.resp_position, write.arrival_time, check_match);
+  }
   if (finding.evidence == Evidence::kUnprobed && (has_probe || !HasVariableReply(operation)))
     return AwaitProbe(operation, now);
   // Once this write is appended, the others that wait beside it need a recent report about it.
@@ -177,11 +189,17 @@ ResendGuard::Finding ResendGuard::AwaitProbe(const WriteOperation& operation, In
   return {Evidence::kIncomplete};
 }
 
-Evidence ResendGuard::AwaitReport(OriginConnection& connection, Evidence evidence, Instant now) {
-  if (evidence != Evidence::kIncomplete) return evidence;
+Evidence ResendGuard::AwaitReport(OriginConnection& connection, Instant now) {
   store_.GetPoller().RequestReport(connection);
   connection.is_awaited = true;
-  return now - kEvidenceTimeout < connection.wait_start_time ? evidence : Evidence::kInDoubt;
+  return now - kEvidenceTimeout < connection.wait_start_time ? Evidence::kIncomplete
+                                                             : Evidence::kInDoubt;
+}
+
+Evidence ResendGuard::AwaitAnyReport(OriginConnection& connection, Instant now) {
+  store_.GetPoller().RequestReport(connection);
+  return now - kEvidenceTimeout < connection.unanswered_query_time ? Evidence::kIncomplete
+                                                                   : Evidence::kInDoubt;
 }
 
 void ResendGuard::ParkWrite(WriteOperation& operation, WriteQueue& held_writes, Instant now) {

@@ -70,9 +70,11 @@ class ResendGuard {
                        Instant now);
   // Requests the probe that `operation` awaits, unless it cannot lead to a successful reply.
   Finding AwaitProbe(const WriteOperation& operation, Instant now);
-  // Returns kInDoubt in place of kIncomplete once the reports about `connection` have shown no
-  // progress for too long.
-  Evidence AwaitReport(OriginConnection& connection, Evidence evidence, Instant now);
+  // Requests a report about `connection`. Returns kIncomplete, or kInDoubt once the reports have
+  // shown no progress for too long.
+  Evidence AwaitReport(OriginConnection& connection, Instant now);
+  // The same for a match of the sketch, for which any report suffices.
+  Evidence AwaitAnyReport(OriginConnection& connection, Instant now);
   void ReleaseWrites(Instant now);
 
   const CoreServices core_;

@@ -27,6 +27,14 @@ Evidence CheckForResend(const ArrivedWrite& write, const OriginTable::Match& mat
       other.liveness == ClientLiveness::kClosing) {
     return Evidence::kIncomplete;
   }
+  // A client that reads no reply must not delay the unrelated writes that the sketch matches.
+  if (match.is_in_sketch) {
+    if (other.liveness == ClientLiveness::kHungUp) return Evidence::kIncomplete;
+    return other.liveness == ClientLiveness::kOpen &&
+                   write.arrival_time < other.series.resend_deadline
+               ? Evidence::kInDoubt
+               : Evidence::kDistinct;
+  }
   if (write.connection.query_time < write.arrival_time ||
       (other.liveness != ClientLiveness::kOpen &&
        write.connection.liveness == ClientLiveness::kOpen)) {

@@ -19,10 +19,11 @@ class EntryTrailer {
   void AddAbsorbedRequest(protocol::RequestId request) {
     if (request.nonce != 0) Append(request);
   }
-  void AddOrigin(protocol::WriteOrigin origin, bool has_effect) {
+  void AddOrigin(protocol::WriteOrigin origin, bool has_effect, bool is_new) {
     if (!std::exchange(has_origins_, true)) Append(protocol::RequestId{});
     origin.kind = protocol::OriginKind::kWrite;
     if (!has_effect) origin.fingerprint |= protocol::WriteOrigin::kNoEffectBit;
+    if (is_new) origin.flags |= protocol::kNewWriteFlag;
     Append(origin);
   }
   std::string_view GetBytes() const { return {bytes_.data(), size_}; }

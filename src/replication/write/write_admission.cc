@@ -513,7 +513,7 @@ void WriteAdmission::ExecuteDecision(Replica* replica, WriteQueue& writes,
   protocol::LogEntry entry{.request = operation.request, .mutations = decision.mutations};
   EntryTrailer trailer;
   if (operation.resp_origin != nullptr) {
-    trailer.AddOrigin(*operation.resp_origin, decision.has_effect);
+    trailer.AddOrigin(*operation.resp_origin, decision.has_effect, decision.is_new);
     entry.absorbed_requests = trailer.GetBytes();
   }
   if (decision.status != KeyStatus::kOk && !SLOTKV_PLANTED_BUG("log_failure_as_write")) {
@@ -613,7 +613,8 @@ void WriteAdmission::AppendPutRun(Replica& replica, WriteQueue& writes, PutRun r
     trailer.AddAbsorbedRequest(write->request);
   }
   for (const WriteOperation* write = first; write != run.last->next; write = write->next) {
-    if (write->resp_origin != nullptr) trailer.AddOrigin(*write->resp_origin, /*has_effect=*/true);
+    if (write->resp_origin != nullptr)
+      trailer.AddOrigin(*write->resp_origin, /*has_effect=*/true, /*is_new=*/true);
   }
   const LogPosition position = log_sender_.AppendAndSend(replica,
                                                          {.request = run.last->request,

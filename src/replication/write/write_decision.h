@@ -19,6 +19,7 @@ struct WriteDecision {
   protocol::KeyStatus status = protocol::KeyStatus::kOk;
   std::string_view mutations;  // For kAppend.
   bool has_effect = true;      // ResendGuard resets it if it knows that the keys stay as they are.
+  bool is_new = true;          // It resets this if the write may be a harmless resend.
   storage::Reservation reservation;  // For `mutations`.
 };
 

@@ -48,9 +48,7 @@ void LogReplay::AnalyzeFrame(const LocatedFrame& frame, SegmentOrdinal ordinal) 
   if (mark.type == FrameType::kCopy) return;
   if (mark.type == FrameType::kOrigins) {
     return protocol::VisitOrigins(frame.MakeEntry().GetOrigins(), [this](const auto& origin) {
-      if (origin.kind != protocol::OriginKind::kSettled) return;
-      uint64_t& sequence = settled_sequences_[origin.connection_id];
-      sequence = std::max(sequence, origin.sequence);
+      if (origin.kind == protocol::OriginKind::kSettled) origins_.AddSettlement(origin);
     });
   }
   SlotState& state = slots_.GetOrCreate(mark.slot);
@@ -134,12 +132,8 @@ bool LogReplay::RestoreLogs(const LogScanner::Batch& batch) {
     if (mark.type == FrameType::kInstall || mark.generation != slots_.GetGeneration(mark.slot)) {
       frame.MakeEntry().VisitRequests([this](protocol::RequestId request) { Forget(request); });
     }
-    protocol::VisitOrigins(frame.MakeEntry().GetOrigins(), [this](const auto& origin) {
-      const auto settled = settled_sequences_.find(origin.connection_id);
-      if (settled == settled_sequences_.end() || origin.sequence > settled->second) {
-        AppendFixed(unsettled_origins_, origin);
-      }
-    });
+    protocol::VisitOrigins(frame.MakeEntry().GetOrigins(),
+                           [this](const auto& origin) { origins_.AddOrigin(origin); });
     if (!IsInFinalLog(frame)) return true;
     SlotState& state = slots_.GetOrCreate(mark.slot);
     if (mark.position.sequence <= state.committed.sequence) {
@@ -216,7 +210,7 @@ RecoveryReport LogReplay::CreateReport() {
                         .recent_requests = {requests_.begin(), requests_.end()},
                         .forgotten_timestamp_ms = std::max(forgotten_timestamp_ms_,
                                                            segments_.header.forgotten_timestamp_ms),
-                        .unsettled_origins = std::move(unsettled_origins_)};
+                        .unsettled_origins = origins_.TakeOrigins()};
   for (const SlotState& state : slots_.GetStates()) {
     if (state.generation != 0) report.slots.push_back(state.slot);
     if (state.GetLastSequence() > 0 &&

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "protocol/origin_collector.h"
 #include "storage/contents.h"
 #include "storage/recovery/log_scanner.h"
 #include "storage/slot_table.h"
@@ -81,8 +82,7 @@ class LogReplay {
   RetainedLog::Entry committed_fragments_;
   std::deque<RecoveryReport::Request> requests_;
   uint64_t forgotten_timestamp_ms_ = 0;
-  absl::flat_hash_map<uint64_t, uint64_t> settled_sequences_;  // By connection ID.
-  std::string unsettled_origins_;
+  protocol::OriginCollector origins_;
 };
 
 }  // namespace slotkv::storage
