@@ -11,3 +11,8 @@
 **Cost.** None.
 
 **Test.** `test_largest_half_precision_rows_accept_updates`.
+
+## `RowwiseAdagrad`
+
+An independent model tester noted that it still refused a 16-bit row of over 262,144 elements. The check of a new table had kept the old limit of a gradient. It now
+checks only the row with its state, which allows 524,286 elements. `test_largest_row_with_a_rowwise_accumulator_accepts_gradients` fails without that.

@@ -55,14 +55,9 @@ std::optional<std::string> CheckOptimizer(const TableDefinition& table,
     return fmt::format("initial_accumulator is {}; it must be a finite float32 of at least 0",
                        optimizer.initial_accumulator);
   }
-  if (GetStoredBytes(table) <= kMaxValueBytes &&
-      table.dimension * sizeof(float) <= kMaxValueBytes) {
-    return std::nullopt;
-  }
-  return fmt::format(
-      "dimension is {}; a gradient, and a row with its optimizer's state, must each have at most "
-      "{} bytes",
-      table.dimension, kMaxValueBytes);
+  if (GetStoredBytes(table) <= kMaxValueBytes) return std::nullopt;
+  return fmt::format("dimension is {}; a row with its optimizer's state must have at most {} bytes",
+                     table.dimension, kMaxValueBytes);
 }
 
 std::string DescribeTrainingOptions(const TableDefinition& table) {
