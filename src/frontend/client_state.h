@@ -22,6 +22,7 @@ struct ClientState {
   bool is_peer = false;  // Another node's ForwardingLink, which the peer port has authenticated.
   bool is_rejected = false;  // It exceeds the connection limit, and only gets an error.
   bool must_evict = false;   // It exceeds the limit until its core closes an unauthenticated one.
+  bool is_source_known = false;  // See KnownSources. As of `connect_time`.
   bool is_authenticated = false;
   Identity identity;  // If it is authenticated.
   Transport transport = Transport::kUnknown;

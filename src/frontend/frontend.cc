@@ -193,6 +193,7 @@ class ClientPort final : public server::Frontend {
          .connect_time = loop_.GetTime(),
          .is_rejected = is_rejected,
          .must_evict = evicting_core != nullptr,
+         .is_source_known = node_.known_sources.ContainsSource(source_id),
          .is_authenticated = !node_.access.RequiresPassword() &&
                              (!node_.access.is_tls_required || transport == Transport::kTunnel),
          .transport = transport});

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/counter.h"
+#include "frontend/auth/known_sources.h"
 #include "frontend/connection/memory_semaphore.h"
 #include "frontend/forwarding/primary_search.h"
 #include "frontend/frontend.h"
@@ -115,6 +116,7 @@ struct NodeState {
   // For the RESP topologies: `map` with the activations that this node's redirects anticipate.
   std::shared_ptr<const protocol::SlotMap> redirect_map;
   TopologyReplies topology;  // Of these maps; built on demand.
+  KnownSources known_sources;
   PrimaryPins primary_pins{options.node};
   Callback<void(io::Socket)> accept_tunnel;  // Admits a client that another node relays.
   uint64_t accepted_connection_count = 0;

@@ -28,18 +28,20 @@ class TlsNode:
         info = self.monitor.info()
         return info["total_connections_received"] + info["rejected_connections"]
 
+    def open_socket(self, host):
+        return socket.create_connection(
+            ("127.0.0.1", self.cluster.base_port), TIMEOUT_SECONDS, source_address=(host, 0))
+
     def open_stalled_sockets(self, count, host="127.0.0.1", data=PARTIAL_CLIENT_HELLO):
         expected_count = self.count_connections() + count
         for _ in range(count):
-            self.stack.enter_context(socket.create_connection(
-                ("127.0.0.1", self.cluster.base_port), TIMEOUT_SECONDS, source_address=(host, 0)
-            )).sendall(data)
+            self.stack.enter_context(self.open_socket(host)).sendall(data)
         wait_until(lambda: self.count_connections() >= expected_count)
 
-    def open_client_socket(self):
+    def open_client_socket(self, host="127.0.0.1"):
         """Returns a socket whose handshake starts with its first request."""
         return self.stack.enter_context(ssl.create_default_context(cafile=self.ca_path).wrap_socket(
-            self.cluster.open_socket(), server_hostname="127.0.0.1", do_handshake_on_connect=False))
+            self.open_socket(host), server_hostname="127.0.0.1", do_handshake_on_connect=False))
 
 
 @pytest.fixture
@@ -71,6 +73,20 @@ def test_next_handshake_survives_the_stalled_ones_of_its_address(node):
     connection = node.open_client_socket()
     node.open_stalled_sockets(2 * MAX_CONNECTION_COUNT)
     assert node.monitor.info()["evicted_unauthenticated_clients"] > 0
+    assert_served(connection)
+
+
+def test_address_that_has_authenticated_survives_stalled_handshakes_of_many_others(node):
+    connection = node.open_client_socket()  # The monitor has authenticated from its address.
+    for index in range(2 * MAX_CONNECTION_COUNT):
+        node.open_stalled_sockets(1, f"127.0.1.{index + 1}")
+    assert node.monitor.info()["evicted_unauthenticated_clients"] > 0
+    assert_served(connection)
+
+
+def test_new_address_survives_stalled_handshakes_of_one_that_has_authenticated(node):
+    connection = node.open_client_socket("127.0.0.2")
+    node.open_stalled_sockets(2 * MAX_CONNECTION_COUNT)
     assert_served(connection)
 
 

@@ -88,4 +88,26 @@ by the rate of arrivals. That was about 2% per attempt above, and the fix reache
 
 **Cost.** In a flood from its own address, a client is sure to survive only half as many later connections on a small node.
 
-**Tests.** `tests/integration/test_stalled_handshakes.py`. Its last test shows the remainder, and is expected to fail.
+**Tests.** `tests/integration/test_stalled_handshakes.py`. Its last test shows that remainder, and is expected to fail.
+
+## Stalled handshakes from many addresses
+
+A second model developer reviewed the argument above. It holds for one address, but not for many: the node knows from which addresses clients have authenticated, and an
+attacker without a credential cannot add to those.
+
+**Fix.** A node remembers the last 10,000 such addresses. All others count as one source against each of them when a connection is evicted, and together get every other turn of the
+handshake threads. Within either group the old rules apply, so a known address cannot keep a new one out. A strict priority was rejected for that reason.
+
+Connections from 10,000 addresses sent a ClientHello and stalled, against a node of 256 MiB. A client made 20 attempts of 1 s, with 900 and with 3,000 of them open:
+
+| The client's address | Before | After |
+|---|---|---|
+| Has authenticated | 0 and 0 | 20 and 20, within 56 ms |
+| Is new | 0 and 0 | 0 and 0 |
+
+**Cost.** Up to about 250 KiB per node. At `max_connections`, a new address is evicted before a known one.
+
+**Remainder.** An address that is new to the process, as all are after a restart, equals the attacker's until its handshake ends.
+
+**Tests.** `test_address_that_has_authenticated_survives_stalled_handshakes_of_many_others` fails without the fix. `TlsStreamTest.HandshakesOfKnownSourcesGetEveryOtherTurnAndTheFullTimeout`
+covers the threads.

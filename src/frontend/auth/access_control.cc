@@ -56,7 +56,7 @@ void AccessControl::AddConnection(Connection& connection) {
   ApplyPolicy(connection);
   if (client.is_authenticated) return;
   unauthenticated_connections_.emplace(client.id, &connection);
-  connection_order_.AddConnection(client.id, client.source_id);
+  connection_order_.AddConnection(client.id, client.source_id, client.is_source_known);
   stats_.unauthenticated_connection_count.Set(unauthenticated_connections_.size());
 }
 
@@ -93,18 +93,16 @@ absl::Status AccessControl::Authenticate(Connection& connection, std::string_vie
     if (++client.authentication_failure_count >= kMaxFailureCount) connection.CloseAfterReplies();
     return absl::UnauthenticatedError("the password is incorrect");
   }
-  client.is_authenticated = true;
   client.identity = *identity;
   client.password_digest = digest;
-  RemoveUnauthenticatedConnection(client.id);
+  MarkAuthenticated(connection);
   return absl::OkStatus();
 }
 
 void AccessControl::AuthenticateWithoutPassword(Connection& connection) {
   ClientState& client = connection.GetClient();
   if (client.is_authenticated || client.is_rejected || policy_.RequiresPassword()) return;
-  client.is_authenticated = true;
-  RemoveUnauthenticatedConnection(client.id);
+  MarkAuthenticated(connection);
   ApplyPolicy(connection);
 }
 
@@ -124,7 +122,7 @@ void AccessControl::RecordCharge(const ClientState& client, size_t charged_bytes
     buffer_bytes_.erase(client.id);
     buffer_holder_order_.RemoveConnection(client.id);
   } else {
-    buffer_holder_order_.AddConnection(client.id, client.source_id);
+    buffer_holder_order_.AddConnection(client.id, client.source_id, client.is_source_known);
   }
   if (total_buffer_bytes_ > max_buffer_bytes_) eviction_timer_->StartIfInactive(Duration::zero());
 }
@@ -140,6 +138,16 @@ void AccessControl::CountTransport(Transport transport, int change) {
   Counter& counter = transport == Transport::kTls ? stats_.tls_connection_count
                                                   : stats_.plaintext_connection_count;
   counter.Set(counter.Get() + change);
+}
+
+void AccessControl::MarkAuthenticated(Connection& connection) {
+  ClientState& client = connection.GetClient();
+  if (std::exchange(client.is_authenticated, true)) return;
+  RemoveUnauthenticatedConnection(client.id);
+  if (client.is_source_known) return;
+  loop_.Post(kControlLoop, [&node = connection.GetCore().GetNode(), source_id = client.source_id] {
+    node.known_sources.AddSource(source_id);
+  });
 }
 
 void AccessControl::RemoveUnauthenticatedConnection(uint64_t id) {

@@ -74,6 +74,7 @@ class AccessControl {
 
  private:
   void CountTransport(Transport transport, int change);
+  void MarkAuthenticated(Connection& connection);
   void RemoveUnauthenticatedConnection(uint64_t id);
   void EvictConnection(uint64_t id);
   void EvictBufferHolders();

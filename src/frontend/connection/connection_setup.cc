@@ -67,9 +67,10 @@ void Connection::StartTls() {
   // The refusal of a rejected client waits for its first request, which shows its protocol.
   if (client_.is_rejected) StartTimer(kAuthenticationTimeout);
   stream_->Detach([this](io::Socket socket) {
-    stream_ = io::StartTls(core_.GetLoop(), std::move(socket),
-                           core_.GetAccessControl().GetPolicy().tls, /*host=*/"", *this,
-                           [this] { core_.GetAccessControl().AuthenticateWithoutPassword(*this); });
+    stream_ = io::StartTls(
+        core_.GetLoop(), std::move(socket), core_.GetAccessControl().GetPolicy().tls, /*host=*/"",
+        *this, [this] { core_.GetAccessControl().AuthenticateWithoutPassword(*this); },
+        client_.is_source_known);
     flow_.UpdateCharge();
   });
 }

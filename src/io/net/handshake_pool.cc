@@ -33,7 +33,8 @@ HandshakePool::HandshakePool(size_t thread_count, size_t max_active_count, PostF
 void HandshakePool::Submit(const std::shared_ptr<HandshakeJob>& job) {
   {
     const std::lock_guard lock(mutex_);
-    Queue& queue = job->is_active ? active_jobs_ : new_jobs_[job->source_id];
+    Queue& queue =
+        job->is_active ? active_jobs_ : GetNewJobs(job->source.is_known).queues[job->source.id];
     job->queue_position = queue.insert(queue.end(), job);
   }
   condition_.notify_one();
@@ -44,14 +45,14 @@ void HandshakePool::Release(HandshakeJob& job) {
     const std::lock_guard lock(mutex_);
     RemoveQueuedJob(job);
     if (std::exchange(job.is_active, false)) --active_count_;
-    if (new_jobs_.empty()) return;
+    if (!HasNewJobs()) return;
   }
   condition_.notify_one();
 }
 
 bool HandshakePool::IsFull() {
   const std::lock_guard lock(mutex_);
-  return active_count_ == max_active_count_ && !new_jobs_.empty();
+  return active_count_ == max_active_count_ && HasNewJobs();
 }
 
 Duration HandshakePool::GetContendedTimeout(Instant now) {
@@ -63,8 +64,10 @@ Duration HandshakePool::GetContendedTimeout(Instant now) {
 Duration HandshakePool::GetStallTimeout(const HandshakeJob& job, Instant now) {
   const Duration timeout = GetContendedTimeout(now);
   const std::lock_guard lock(mutex_);
-  const bool is_exempt =
-      !new_jobs_.contains(job.source_id) && new_jobs_.size() <= max_active_count_;
+  const size_t source_count =
+      known_jobs_.queues.size() + (job.source.is_known ? 0 : unknown_jobs_.queues.size());
+  const bool is_exempt = !GetNewJobs(job.source.is_known).queues.contains(job.source.id) &&
+                         source_count <= max_active_count_;
   return is_exempt ? kMaxContendedTimeout : timeout;
 }
 
@@ -84,22 +87,27 @@ void HandshakePool::Stop() {
   threads_.clear();
 }
 
+std::shared_ptr<HandshakeJob> HandshakePool::SelectNewJob() {
+  if (!GetNewJobs(!was_last_source_known_).queues.empty()) {
+    was_last_source_known_ = !was_last_source_known_;
+  }
+  auto& [queues, last_source_id] = GetNewJobs(was_last_source_known_);
+  auto source = queues.upper_bound(last_source_id);
+  if (source == queues.end()) source = queues.begin();
+  last_source_id = source->first;
+  return source->second.front();
+}
+
 std::shared_ptr<HandshakeJob> HandshakePool::WaitForJob() {
   std::unique_lock lock(mutex_);
   condition_.wait(lock, [this] {
     return is_stopping_ || !active_jobs_.empty() ||
-           (!new_jobs_.empty() && active_count_ < max_active_count_);
+           (HasNewJobs() && active_count_ < max_active_count_);
   });
   if (is_stopping_) return nullptr;
-  auto source = new_jobs_.upper_bound(last_source_id_);
-  if (source == new_jobs_.end()) source = new_jobs_.begin();
-  std::shared_ptr<HandshakeJob> job =
-      (active_jobs_.empty() ? source->second : active_jobs_).front();
+  std::shared_ptr<HandshakeJob> job = active_jobs_.empty() ? SelectNewJob() : active_jobs_.front();
   RemoveQueuedJob(*job);
-  if (!std::exchange(job->is_active, true)) {
-    ++active_count_;
-    last_source_id_ = job->source_id;
-  }
+  if (!std::exchange(job->is_active, true)) ++active_count_;
   return job;
 }
 
@@ -110,9 +118,10 @@ void HandshakePool::RemoveQueuedJob(HandshakeJob& job) {
     active_jobs_.erase(*position);
     return;
   }
-  const auto source = new_jobs_.find(job.source_id);
+  auto& queues = GetNewJobs(job.source.is_known).queues;
+  const auto source = queues.find(job.source.id);
   source->second.erase(*position);
-  if (source->second.empty()) new_jobs_.erase(source);
+  if (source->second.empty()) queues.erase(source);
 }
 
 void HandshakePool::RunThread() {

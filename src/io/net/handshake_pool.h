@@ -19,11 +19,16 @@
 
 namespace slotkv::io {
 
+struct HandshakeSource {
+  uint64_t id = 0;        // See ComputeSourceId().
+  bool is_known = false;  // It has authenticated before.
+};
+
 // One handshake, which alternates between its loop and the pool.
 struct HandshakeJob {
   std::shared_ptr<const tls::Context> context;
   std::string host;
-  uint64_t source_id = 0;  // See ComputeSourceId().
+  HandshakeSource source;
   LoopIndex loop = 0;
   Callback<void()> on_step_done;  // Threads: `loop`, where it runs unless it is null.
 
@@ -41,7 +46,8 @@ struct HandshakeJob {
 
 // A job is active, and holds OpenSSL's state, from its first step until Release(). The number of
 // active jobs is limited, and their steps precede those of others, so that under overload the pool
-// completes handshakes instead of only starting them. New jobs of different sources start in turns.
+// completes handshakes instead of only starting them. New jobs of different sources start in turns,
+// and known sources get every other turn.
 // Threads: all. Its methods take a mutex.
 class HandshakePool {
  public:
@@ -63,7 +69,7 @@ class HandshakePool {
   // more handshakes stall than complete, so that the queue of new jobs keeps moving.
   Duration GetContendedTimeout(Instant now);
   // Returns that timeout, or its maximum if the waiting jobs are of a few other sources: those
-  // delay only themselves.
+  // delay only themselves. For the job of a known source, only known ones count.
   Duration GetStallTimeout(const HandshakeJob& job, Instant now);
   void RecordStall(Instant now);
   // Joins the threads. Later steps never complete.
@@ -74,7 +80,18 @@ class HandshakePool {
 
   using Queue = std::list<std::shared_ptr<HandshakeJob>>;
 
-  std::shared_ptr<HandshakeJob> WaitForJob();  // Returns null after Stop().
+  // The jobs that have not started, of either the known sources or the others.
+  struct NewJobs {
+    std::map<uint64_t, Queue> queues;  // By source ID. None is empty.
+    uint64_t last_source_id = 0;       // Of the latest job that has become active.
+  };
+
+  NewJobs& GetNewJobs(bool is_source_known) {
+    return is_source_known ? known_jobs_ : unknown_jobs_;
+  }
+  bool HasNewJobs() const { return !known_jobs_.queues.empty() || !unknown_jobs_.queues.empty(); }
+  std::shared_ptr<HandshakeJob> SelectNewJob();  // Requires: HasNewJobs().
+  std::shared_ptr<HandshakeJob> WaitForJob();    // Returns null after Stop().
   void RemoveQueuedJob(HandshakeJob& job);
   void RunThread();
 
@@ -82,9 +99,10 @@ class HandshakePool {
   const PostFunction post_;
   std::mutex mutex_;
   std::condition_variable condition_;
-  Queue active_jobs_;                   // Those that have a step to run.
-  std::map<uint64_t, Queue> new_jobs_;  // By source ID. No queue is empty.
-  uint64_t last_source_id_ = 0;         // Of the latest job that has become active.
+  Queue active_jobs_;  // Those that have a step to run.
+  NewJobs known_jobs_;
+  NewJobs unknown_jobs_;
+  bool was_last_source_known_ = false;  // Of the latest job that has become active.
   size_t active_count_ = 0;
   Duration contended_timeout_ = kMaxContendedTimeout;
   Instant stall_time_;  // Of the latest RecordStall().

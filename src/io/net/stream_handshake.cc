@@ -11,7 +11,7 @@ constexpr Duration kTickInterval = std::chrono::milliseconds(250);
 }  // namespace
 
 StreamHandshake::StreamHandshake(EventLoop& loop, Stream& stream, const TlsEndpoint& endpoint,
-                                 std::string host, uint64_t source_id,
+                                 std::string host, HandshakeSource source,
                                  Callback<void(absl::Status)> on_failure)
     : loop_(loop),
       stream_(stream),
@@ -21,7 +21,7 @@ StreamHandshake::StreamHandshake(EventLoop& loop, Stream& stream, const TlsEndpo
       deadline_(loop.GetTime() + kTimeout) {
   job_->context = endpoint.context;
   job_->host = std::move(host);
-  job_->source_id = source_id;
+  job_->source = source;
   job_->loop = loop.GetIndex();
   job_->on_step_done = [this] { FinishStep(); };
   stream_.SetReceiveLimit(tls::Handshake::kMaxClientHelloBytes);

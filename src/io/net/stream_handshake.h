@@ -17,7 +17,7 @@ class StreamHandshake {
 
   // `on_failure` is called once at most, and must not destroy this object.
   StreamHandshake(EventLoop& loop, Stream& stream, const TlsEndpoint& endpoint, std::string host,
-                  uint64_t source_id, Callback<void(absl::Status)> on_failure);
+                  HandshakeSource source, Callback<void(absl::Status)> on_failure);
   StreamHandshake(const StreamHandshake&) = delete;
   StreamHandshake& operator=(const StreamHandshake&) = delete;
   ~StreamHandshake();

@@ -46,10 +46,10 @@ class TlsStream final : public BufferedStream, private StreamHandler {
   }
 
   void StartHandshake(EventLoop& loop, const TlsEndpoint& endpoint, std::string host,
-                      uint64_t source_id, Callback<void()> on_established) {
+                      HandshakeSource source, Callback<void()> on_established) {
     on_established_ = std::move(on_established);
     handshake_ = std::make_unique<StreamHandshake>(
-        loop, *transport_, endpoint, std::move(host), source_id,
+        loop, *transport_, endpoint, std::move(host), source,
         [this](absl::Status failure) { SetFailure(std::move(failure)); });
   }
 
@@ -232,10 +232,10 @@ class TlsStream final : public BufferedStream, private StreamHandler {
 
 std::unique_ptr<Stream> StartTls(EventLoop& loop, Socket socket, const TlsEndpoint& endpoint,
                                  std::string host, StreamHandler& handler,
-                                 Callback<void()> on_established) {
-  const uint64_t source_id = ComputeSourceId(*socket);
+                                 Callback<void()> on_established, bool is_source_known) {
+  const HandshakeSource source{ComputeSourceId(*socket), is_source_known};
   auto stream = std::make_unique<TlsStream>(loop, std::move(socket), handler);
-  stream->StartHandshake(loop, endpoint, std::move(host), source_id, std::move(on_established));
+  stream->StartHandshake(loop, endpoint, std::move(host), source, std::move(on_established));
   return stream;
 }
 

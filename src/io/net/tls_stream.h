@@ -29,10 +29,11 @@ struct TlsEndpoint {
 // input. Output is buffered meanwhile. A client verifies that the server's certificate is for
 // `host`. If either side refuses the other, OnClose() gets kUnauthenticated.
 // The stream may be detached once its handler has received input. `on_established` precedes that
-// input, and must not destroy the stream.
+// input, and must not destroy the stream. See HandshakePool for `is_source_known`.
 std::unique_ptr<Stream> StartTls(EventLoop& loop, Socket socket, const TlsEndpoint& endpoint,
                                  std::string host, StreamHandler& handler,
-                                 Callback<void()> on_established = nullptr);
+                                 Callback<void()> on_established = nullptr,
+                                 bool is_source_known = false);
 
 // Like EventLoop::Adopt(), but `socket` may also come from a TLS stream.
 std::unique_ptr<Stream> AdoptSocket(EventLoop& loop, Socket socket, StreamHandler& handler);

@@ -228,7 +228,7 @@ TEST_F(TlsStreamTest, HandshakeOfAnotherSourceNeitherQueuesBehindNorTimesOutEarl
   for (const uint64_t source_id : {1, 1, 1, 1, 2}) {
     HandshakeJob& job = *jobs.emplace_back(std::make_shared<HandshakeJob>());
     job.context = server_endpoint_.context;
-    job.source_id = source_id;
+    job.source.id = source_id;
     job.on_step_done = [&active_job, &job] { active_job = &job; };
     pool.Submit(jobs.back());
   }
@@ -242,6 +242,37 @@ TEST_F(TlsStreamTest, HandshakeOfAnotherSourceNeitherQueuesBehindNorTimesOutEarl
   ASSERT_EQ(active_job, jobs.back().get());
   pool.RecordStall(now);
   EXPECT_EQ(pool.GetStallTimeout(*active_job, now), 500ms);
+}
+
+TEST_F(TlsStreamTest, HandshakesOfKnownSourcesGetEveryOtherTurnAndTheFullTimeout) {
+  std::counting_semaphore<> finished_steps(0);
+  HandshakePool pool(1, 1, [&](LoopIndex, Callback<void()> function) {
+    function();
+    finished_steps.release();
+  });
+  std::vector<std::shared_ptr<HandshakeJob>> jobs;
+  HandshakeJob* active_job = nullptr;
+  for (uint64_t source_id = 1; source_id <= 8; ++source_id) {
+    HandshakeJob& job = *jobs.emplace_back(std::make_shared<HandshakeJob>());
+    job.context = server_endpoint_.context;
+    job.source = {.id = source_id, .is_known = source_id >= 7};
+    job.on_step_done = [&active_job, &job] { active_job = &job; };
+    pool.Submit(jobs.back());
+  }
+  const Instant now{1h};
+  pool.RecordStall(now);
+  finished_steps.acquire();
+  // The pool may have taken its first job before the others were submitted.
+  if (!active_job->source.is_known) {
+    pool.Release(*active_job);
+    finished_steps.acquire();
+  }
+  for (const bool is_known : {true, false, true, false}) {
+    ASSERT_EQ(active_job->source.is_known, is_known);
+    EXPECT_EQ(pool.GetStallTimeout(*active_job, now) == 500ms, is_known);
+    pool.Release(*active_job);
+    finished_steps.acquire();
+  }
 }
 
 }  // namespace
