@@ -5,6 +5,7 @@ import contextlib
 import pytest
 import redis
 
+from harness.bulk import connect_native_client
 from harness.known_bugs import expect_known_bug, mark_known_bug
 from harness.programs import KIB, MIB, wait_until
 from harness.wire import encode_command
@@ -70,19 +71,34 @@ def test_stalled_writer_gets_every_reply(cluster, observer, stall):
         assert reader.readline() == b":0\r\n"
 
 
-@mark_known_bug("a stalled writer keeps the memory of its unsent reply for 60 s")
-def test_large_request_is_served_beside_stalled_writers(cluster, observer):
+@contextlib.contextmanager
+def stall_writers(cluster, observer):
     observer.set("large", bytes(MIB))
     with contextlib.ExitStack() as stack:
         for index in range(40):
             writer = stack.enter_context(cluster.open_socket())
             writer.sendall(b"SET %d value\r\n" % index + b"GET large\r\n" * 100)
         wait_until(lambda: observer.info()["shed_clients"] > 0)
-        client = stack.enter_context(cluster.open_socket())
-        client.settimeout(10)
-        reader = stack.enter_context(client.makefile("rb"))
-        with expect_known_bug(TimeoutError):
+        yield
+
+
+@pytest.mark.parametrize("has_written", [
+    False,
+    pytest.param(True, marks=mark_known_bug("stalled writers keep their memory for 60 s")),
+])
+def test_large_request_is_served_beside_stalled_writers(cluster, observer, has_written):
+    with stall_writers(cluster, observer):
+        client = redis.Redis("127.0.0.1", cluster.base_port, socket_timeout=10)
+        if has_written:
+            assert client.set("key", "value")
+        with expect_known_bug(redis.TimeoutError):
             for _ in range(40):  # The newest request can pass the writers that still wait.
-                client.sendall(b"GET large\r\n")
-                assert reader.readline() == b"$%d\r\n" % MIB
-                reader.read(MIB + 2)
+                assert client.get("large") == bytes(MIB)
+
+
+def test_native_client_is_served_beside_stalled_writers(cluster, observer):
+    [key] = cluster.list_keys_of_leader(0, 1)
+    with stall_writers(cluster, observer), connect_native_client(cluster) as client:
+        for index in range(40):
+            client.put(key, bytes([index]) * MIB, timeout=10)
+            assert client.get(key, timeout=10) == bytes([index]) * MIB

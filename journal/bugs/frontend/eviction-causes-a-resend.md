@@ -44,4 +44,25 @@ resend send the same packets, for any number of writes. To refuse the second's r
 some bits for each write that it has ever answered. With bounded memory it must forget writes, refuse new ones, or stop serving pipelines.
 
 **Later.** That is wrong for a resend [from the start of the pipeline](long-pipeline-is-forgotten.md). The node still closes no stalled
-writer for 60 s, since a client that has read some replies resends from the middle. `test_large_request_is_served_beside_stalled_writers` is expected to fail.
+writer for 60 s, since a client that has read some replies resends from the middle.
+
+## The reserve beside stalled writers
+
+One stalled writer that held the reserve stopped every large request of its node, also those of native clients with other credentials.
+
+**Fix.** Once such a connection's input is shed and it still does not read, it *parks* the reserve. Its reply stays outside the budget, and the reserve goes to
+waiters that the node may close: native connections, and RESP reads of a connection without a recent write. A RESP connection that got the reserve in that way sends its
+replies and returns it before it starts a write. So no second holder can get stuck, and each stalled one costs 400 ms.
+
+**Cost.** While the reserve is parked, the node holds one more reply of up to 4 MiB, and large requests run one at a time.
+
+**Open.** The large requests of other RESP writers still wait. Any of them can turn out to be stalled too, and then neither be freed nor closed. These options were not built:
+
+| Option | Defect |
+|---|---|
+| More parked replies, or a temporary file | Any bound is reached by more connections. A file also blocks a core, and exceeds `disk`. |
+| Pass the reply to the kernel | `SO_SNDBUF` is capped by `wmem_max`, usually far below a value. |
+| Close the connection cleanly, and rely on the remembered pipeline | The guard does not recognize every such resend, so a delay would become a wrong answer. |
+
+**Tests.** `test_native_client_is_served_beside_stalled_writers`, `LimitsTest.WritersThatDoNotReadDelayNoEvictableClient`, and
+`test_large_request_is_served_beside_stalled_writers`, which is expected to fail for a client that has written.

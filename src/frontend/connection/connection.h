@@ -34,6 +34,7 @@ class Connection final : public RequestContext, private io::StreamHandler {
   SlotOrder& GetSlotOrder() { return order_; }
   CommandShedder& GetShedder() { return shedder_; }
   bool IsOpen() const { return state_ == State::kOpen; }
+  bool IsResp() const { return is_resp_; }
   bool IsClosed() const override { return state_ == State::kClosed; }
   // Returns a time that was read in the current call of the session.
   Instant GetSliceTime() const { return slice_time_; }

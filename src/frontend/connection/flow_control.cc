@@ -75,7 +75,9 @@ bool FlowControl::AdmitWrite(size_t bytes) {
 bool FlowControl::AdmitWriteMemory(size_t bytes) {
   has_written_in_slice_ = true;
   // The reply to a write is small, so it need not wait for room in the socket.
-  if (AdmitWork() && !AcquireStepMemory(bytes)) StallForMemory();
+  if (AdmitWork() && AdmitPossibleWrite() && !AcquireStepMemory(bytes, /*is_write=*/true)) {
+    StallForMemory();
+  }
   return stall_ == Stall::kNone;
 }
 
@@ -107,7 +109,7 @@ bool FlowControl::ReserveMemory(size_t bytes) {
     is_socket_full_ = connection_.GetStream().PollOutput(active_bytes_ + bytes) == 0;
     if (is_socket_full_) return false;
   }
-  return AcquireStepMemory(bytes);
+  return AcquireStepMemory(bytes, /*is_write=*/false);
 }
 
 void FlowControl::AwaitMemory(Callback<bool()> retry) {
@@ -183,7 +185,8 @@ bool FlowControl::AdmitPartialRequest(size_t received_bytes, size_t min_bytes, s
   if (buffer_bytes <= request_bytes_) return true;
   const size_t write_bytes =
       is_small ? 0 : std::min(size, protocol::kMaxEntryBytes) + kGuaranteedBytes;
-  if (TryAcquire({buffer_bytes + write_bytes, is_small ? kHigh : kLow})) {
+  if (!AdmitPossibleWrite()) return false;
+  if (TryAcquire({buffer_bytes + write_bytes, is_small ? kHigh : kLow, /*may_write=*/true})) {
     granted_bytes_ = write_bytes;
     request_bytes_ = buffer_bytes;
     time_without_progress_ = {};
@@ -299,8 +302,7 @@ void FlowControl::UpdateCharge() {
   }
   if (reserve_bytes_ > 0 && !is_in_slice_ && request_bytes_ + granted_bytes_ + output_bytes == 0 &&
       active_bytes_ <= limits_.small_bytes) {
-    reserve_bytes_ = 0;
-    semaphore_.ReleaseReserve();
+    ReleaseReserve();
   }
   bytes -= std::min(bytes, reserve_bytes_);
   const size_t used_bytes = fixed_bytes + bytes;
@@ -365,6 +367,13 @@ void FlowControl::ResumeForShedding() {
   }
 }
 
+void FlowControl::ParkReserve() {
+  if (reserve_use_ != ReserveUse::kUnrestricted) return;
+  SLOTKV_PROBE("frontend.reserve_parked");
+  reserve_use_ = ReserveUse::kParked;
+  semaphore_.ParkReserve();
+}
+
 bool FlowControl::AdmitWork() {
   if (GetBacklogBytes() >= GetBacklogLimit()) {
     connection_.GetStream().Flush();
@@ -380,13 +389,33 @@ bool FlowControl::IsBelowWatermark(size_t bytes) const {
   return !semaphore_.CanAcquire(bytes + limits_.budget_bytes / 4 * 3, kHigh);
 }
 
-bool FlowControl::AcquireStepMemory(size_t bytes) {
+bool FlowControl::AdmitPossibleWrite() {
+  if (reserve_use_ != ReserveUse::kWhileEvictable || !connection_.IsResp()) return true;
+  if (GetBacklogBytes() > 0) {
+    stall_ = Stall::kMemory;
+    return false;
+  }
+  granted_bytes_ = 0;
+  ReleaseReserve();
+  return true;
+}
+
+void FlowControl::ReleaseReserve() {
+  reserve_bytes_ = 0;
+  if (std::exchange(reserve_use_, ReserveUse::kUnrestricted) == ReserveUse::kParked) {
+    semaphore_.ReleaseParkedReserve();
+  } else {
+    semaphore_.ReleaseReserve();
+  }
+}
+
+bool FlowControl::AcquireStepMemory(size_t bytes, bool is_write) {
   const size_t backlog_bytes = GetDrainingBytes();
   if (backlog_bytes + bytes > limits_.small_bytes) {
     if (!is_in_slice_ && backlog_bytes >= GetBacklogLimit()) return false;
     UpdateCharge();
   }
-  if (TryAcquire({bytes, bytes <= limits_.small_bytes ? kHigh : kLow})) {
+  if (TryAcquire({bytes, bytes <= limits_.small_bytes ? kHigh : kLow, is_write})) {
     return true;
   }
   connection_.GetStream().Flush();
@@ -415,7 +444,10 @@ void FlowControl::StartWait() {
   granted_bytes_ = 0;
   if (!CanRetryMemory()) return;
   core_.GetStats().memory_stall_count.Add();
-  ticket_ = semaphore_.StartWait(demand_.bytes, demand_.priority,
+  const bool is_evictable =
+      !connection_.IsResp() ||
+      (!demand_.may_write && !core_.GetDeliveryTracker().HasRecentWrite(connection_));
+  ticket_ = semaphore_.StartWait(demand_.bytes, demand_.priority, is_evictable,
                                  [this](MemoryGrant grant) { OnGranted(grant); });
 }
 
@@ -427,6 +459,11 @@ void FlowControl::CancelWait() {
 void FlowControl::OnGranted(MemoryGrant grant) {
   ticket_.reset();
   time_without_progress_ = {};
+  if (grant.must_stay_evictable && core_.GetDeliveryTracker().HasRecentWrite(connection_)) {
+    semaphore_.ReleaseReserve();  // The write has started during the wait.
+    grant = {};
+  }
+  if (grant.must_stay_evictable) reserve_use_ = ReserveUse::kWhileEvictable;
   granted_bytes_ = grant.bytes;
   (grant.is_reserve ? reserve_bytes_ : charged_bytes_) += grant.bytes;
   const bool is_for_input = stall_ == Stall::kMemory;

@@ -96,12 +96,17 @@ class FlowControl final : public RequestBudget {
   io::WorkClass SelectWorkClass() const;
   MemorySemaphore& GetSemaphore() const { return semaphore_; }
   bool HoldsReserve() const { return reserve_bytes_ > 0; }
+  // See SharedClientMemory. Requires: HoldsReserve(), and the shedder is active.
+  void ParkReserve();
 
  private:
   struct Demand {
     size_t bytes = 0;
     MemoryPriority priority = MemoryPriority::kHigh;
+    bool may_write = false;
   };
+
+  enum class ReserveUse : uint8_t { kUnrestricted, kWhileEvictable, kParked };
 
   bool AdmitWork();
   // Returns the part of the backlog that is freed without any more memory. For a new request, that
@@ -109,7 +114,11 @@ class FlowControl final : public RequestBudget {
   size_t GetDrainingBytes() const;
   // Returns whether `bytes` more would leave less than three quarters of the budget free.
   bool IsBelowWatermark(size_t bytes) const;
-  bool AcquireStepMemory(size_t bytes);
+  // A RESP write keeps its connection from being evicted, so it stalls until the connection can
+  // give up a reserve that depends on that.
+  bool AdmitPossibleWrite();
+  void ReleaseReserve();
+  bool AcquireStepMemory(size_t bytes, bool is_write);
   // Uses the last grant or free memory. Keeps `demand` for StartWait() if neither suffices.
   bool TryAcquire(Demand demand);
   void StallForMemory();
@@ -128,6 +137,7 @@ class FlowControl final : public RequestBudget {
   const MemoryLimits& limits_;
 
   Stall stall_ = Stall::kNone;
+  ReserveUse reserve_use_ = ReserveUse::kUnrestricted;
   bool is_in_slice_ = false;
   bool is_throttled_ = false;
   bool has_unordered_reads_ = false;

@@ -25,13 +25,16 @@ enum class MemoryPriority : uint8_t {
 struct MemoryGrant {
   size_t bytes = 0;
   bool is_reserve = false;
+  bool must_stay_evictable = false;  // It is the reserve, which another connection has parked.
 };
 
 // The bytes and the wait queue that the semaphores of all cores share. Waiters of one priority are
 // served in FIFO order. One for which the budget has no room gets the reserve instead, which covers
 // any request. Its holder needs nothing from other connections, so the queue cannot deadlock.
-// Threads: all; `loop` is that of the caller. The mutex is taken only to start, end or cancel a
-// wait, and to return the reserve.
+// A holder that neither reads its reply nor may be closed *parks* the reserve: it keeps that reply
+// outside the budget, and meanwhile only evictable waiters get the reserve. So there is at most
+// one. Threads: all; `loop` is that of the caller. The mutex is taken only to start, end or cancel
+// a wait, and to return the reserve.
 class alignas(kCacheLineBytes) SharedClientMemory {
  public:
   using Ticket = uint64_t;
@@ -51,8 +54,12 @@ class alignas(kCacheLineBytes) SharedClientMemory {
   // Takes `bytes` from the budget without waiting, or returns them if `bytes` is negative.
   void TakeBytes(io::EventLoop& loop, int64_t bytes);
   void ReleaseReserve(io::EventLoop& loop);
+  // The holder then calls ReleaseParkedReserve() instead of ReleaseReserve().
+  void ParkReserve(io::EventLoop& loop);
+  void ReleaseParkedReserve(io::EventLoop& loop);
   // Arranges a call of `semaphore.DeliverGrant()` on its core, with the returned ticket.
-  Ticket AddWaiter(MemorySemaphore& semaphore, size_t bytes, MemoryPriority priority);
+  Ticket AddWaiter(MemorySemaphore& semaphore, size_t bytes, MemoryPriority priority,
+                   bool is_evictable);
   // Does nothing if the grant of `ticket` is on its way.
   void RemoveWaiter(io::EventLoop& loop, Ticket ticket);
   // Moves the newest waiter of each priority to the front of its queue.
@@ -65,13 +72,17 @@ class alignas(kCacheLineBytes) SharedClientMemory {
     Ticket ticket;
     MemorySemaphore* semaphore;
     size_t bytes;
+    bool is_evictable;
     bool is_promoted = false;
   };
 
   int64_t GetFloorBytes(MemoryPriority priority) const {
     return priority == MemoryPriority::kHigh ? 0 : headroom_bytes_;
   }
-  void ServeWaiters(io::EventLoop& loop);  // Requires: `mutex_` is held.
+  // These require that `mutex_` is held.
+  void ServeWaiters(io::EventLoop& loop);
+  void ServeEvictableWaiter(io::EventLoop& loop);
+  static void PostGrant(io::EventLoop& loop, const Waiter& waiter, MemoryGrant grant);
 
   std::atomic<int64_t> available_bytes_;
   std::atomic<int64_t> wake_threshold_{kNoWaiter};  // The `available_bytes_` for the first waiter.
@@ -82,6 +93,7 @@ class alignas(kCacheLineBytes) SharedClientMemory {
   std::array<std::deque<Waiter>, 2> queues_;  // By priority.
   Ticket last_ticket_ = 0;
   bool is_reserve_taken_ = false;
+  bool is_reserve_parked_ = false;
 };
 
 // The semaphore of one core. It takes bytes from the shared budget in units of `credit_bytes`, so
@@ -113,9 +125,12 @@ class MemorySemaphore {
     shared_.TakeBytes(loop_, unit_bytes_ - std::exchange(credit_bytes_, unit_bytes_));
   }
   void ReleaseReserve() { shared_.ReleaseReserve(loop_); }
+  void ParkReserve() { shared_.ParkReserve(loop_); }
+  void ReleaseParkedReserve() { shared_.ReleaseParkedReserve(loop_); }
 
   // Calls `on_granted` in a later task, unless the wait is cancelled.
-  Ticket StartWait(size_t bytes, MemoryPriority priority, Callback<void(MemoryGrant)> on_granted);
+  Ticket StartWait(size_t bytes, MemoryPriority priority, bool is_evictable,
+                   Callback<void(MemoryGrant)> on_granted);
   void CancelWait(Ticket ticket);
   void DeliverGrant(Ticket ticket, MemoryGrant grant);
   void PromoteNewestWaiters() { shared_.PromoteNewestWaiters(loop_); }

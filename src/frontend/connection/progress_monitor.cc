@@ -61,7 +61,10 @@ size_t ProgressMonitor::ReclaimMemory(Connection& connection) {
   // The resend guard may have forgotten writes whose replies are acknowledged but unread.
   const bool must_stay_open = core_.GetDeliveryTracker().HasRecentWrite(connection) &&
                               !SLOTKV_PLANTED_BUG("evict_recent_writer");
-  if (must_stay_open && connection.GetShedder().IsActive()) return 0;
+  if (must_stay_open && connection.GetShedder().IsActive()) {
+    if (connection.GetFlowControl().HoldsReserve()) connection.GetFlowControl().ParkReserve();
+    return 0;
+  }
   if (const Instant now = core_.GetLoop().GetTime(); now >= next_log_time_) {
     next_log_time_ = now + kLogInterval;
     const ClientState& client = connection.GetClient();

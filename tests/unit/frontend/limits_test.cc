@@ -320,8 +320,54 @@ TEST_P(LimitsTest, WritersThatDoNotReadAreClosedOnlyAfterTheResendWindow) {
   ExpectPromptBatches();
   world_.RunFor(59s - world_.GetTime().time_since_epoch());
   EXPECT_EQ(GetStatistic("evicted_clients"), 0);
-  EXPECT_TRUE(Connect().Execute({"GET", "large"}) == EncodeBulk(max_value_));
+  TestClient& writer = Connect();
+  EXPECT_EQ(writer.Execute({"SET", "a", "2"}), "+OK\r\n");
+  EXPECT_TRUE(writer.Execute({"GET", "large"}) == EncodeBulk(max_value_));
   EXPECT_GT(GetStatistic("evicted_clients"), 0);
+}
+
+TEST_P(LimitsTest, WritersThatDoNotReadDelayNoEvictableClient) {
+  GetNode().entries = {{"large", {max_value_}}};
+  const auto add_stalled_clients = [&](const std::string& commands) {
+    for (int index = 0; index < 5; ++index) {
+      TestClient& client = Connect();
+      client.GetStream().PauseInput();
+      client.Send(commands);
+    }
+    world_.RunFor(3s);
+  };
+  const std::string get = "GET large\r\n";
+  const std::string large_set = EncodeCommand({"SET", "a", max_value_});
+  // The later ones try to get the reserve as readers, and then to write.
+  for (const std::string& commands :
+       {"SET a 1\r\n" + get, get + "SET a 1\r\n" + get, large_set + get, get + large_set + get}) {
+    add_stalled_clients(commands);
+    const auto start_time = world_.GetTime();
+    EXPECT_TRUE(Connect().Execute({"GET", "large"}) == EncodeBulk(max_value_));
+    TestClient& native_client = Connect();
+    native_client.Send(EncodeWrites(1, {{MutationType::kPut, "b", max_value_}}));
+    EXPECT_EQ(native_client.ReadResults(1, 1).at(0).status, KeyStatus::kOk);
+    EXPECT_LT(world_.GetTime() - start_time, 1s);
+    EXPECT_LT(GetStatistic("mem_clients_normal"), GetStatistic("mem_clients_limit") + kMiB);
+  }
+}
+
+TEST_P(LimitsTest, ReaderBesideStalledWritersReleasesTheReserveBeforeItWrites) {
+  GetNode().entries = {{"large", {max_value_}}};
+  for (int index = 0; index < 5; ++index) {
+    TestClient& client = Connect();
+    client.GetStream().PauseInput();
+    client.Send("SET a 1\r\nGET large\r\n");
+  }
+  world_.RunFor(3s);
+  TestClient& client = Connect();
+  client.Send("GET large\r\nSET a 2\r\nGET large\r\n");
+  EXPECT_TRUE(client.ReadReply() == EncodeBulk(max_value_));
+  EXPECT_EQ(client.ReadReply(), "+OK\r\n");
+  client.GetStream().PauseInput();
+  const auto start_time = world_.GetTime();
+  EXPECT_TRUE(Connect().Execute({"GET", "large"}) == EncodeBulk(max_value_));
+  EXPECT_LT(world_.GetTime() - start_time, 1s);
 }
 
 TEST_P(LimitsTest, ConcurrentLargeRequestsAllComplete) {
