@@ -1,4 +1,4 @@
-// Usage: node pipeline_order.js PACKAGE MODE PORT. See test_pipeline_order.py.
+// Usage: node pipeline_order.js PACKAGE MODE PORT [--shared-client]. See test_pipeline_order.py.
 const { createInterface } = require("node:readline");
 const { setTimeout: sleep } = require("node:timers/promises");
 
@@ -47,7 +47,8 @@ async function connectGlide() {
     advancedConfiguration: { connectionTimeout: 20000 },
   });
   // glide deadlocks if it ends a scan while a failed command makes it reload its map.
-  const [client, scanClient] = [await connect(), await connect()];
+  const client = await connect();
+  const scanClient = process.argv.includes("--shared-client") ? client : await connect();
   async function* scanKeys() {
     let cursor = isCluster ? new library.ClusterScanCursor() : "0";
     do {

@@ -13,6 +13,7 @@ import time
 
 import pytest
 
+from harness.known_bugs import expect_known_bug, mark_known_bug
 from harness.programs import REPOSITORY, TIMEOUT_SECONDS, finish_process
 
 DIRECTORY = pathlib.Path(__file__).parent
@@ -35,20 +36,26 @@ def fetch_report(process):
     return json.loads(line)
 
 
-@pytest.mark.parametrize("mode", ["cluster", "standalone"])
-@pytest.mark.parametrize("name", COMMANDS)
-def test_pipelines_keep_their_order_while_slots_move(cluster, name, mode):
+def start_client(cluster, name, mode, *flags):
+    """Creates the cluster. Returns the client's process, and the ID of the node that it uses."""
     cluster.create()
     cluster.wait_until_settled()
     # Each slot has several pages of keys.
     cluster.connect_to_cluster().mset_nonatomic(
         {f"stable{{{index % 4}}}{index}": "" for index in range(STABLE_KEY_COUNT)})
     own_node = cluster.find_primary()
-    other_node = (own_node + 1) % 3
     process = cluster.programs.start_process(
-        *COMMANDS[name], mode, cluster.base_port + own_node,
+        *COMMANDS[name], mode, cluster.base_port + own_node, *flags,
         environment={"NODE_PATH": str(REPOSITORY / "build/clients/node_modules")})
     assert fetch_report(process) == EMPTY_REPORT
+    return process, own_node
+
+
+@pytest.mark.parametrize("mode", ["cluster", "standalone"])
+@pytest.mark.parametrize("name", COMMANDS)
+def test_pipelines_keep_their_order_while_slots_move(cluster, name, mode):
+    process, own_node = start_client(cluster, name, mode)
+    other_node = (own_node + 1) % 3
     for node in (1, 2, 0, 2, 1, 0):
         cluster.run_cli("cluster", "move-slots", "--slots", "0-3999", "--to", node)
     assert fetch_report(process) == EMPTY_REPORT
@@ -76,3 +83,16 @@ def test_pipelines_keep_their_order_while_slots_move(cluster, name, mode):
     report = fetch_report(process)
     finish_process(process)
     assert report == EMPTY_REPORT
+
+
+@mark_known_bug("glide deadlocks if it ends a scan while it reloads its map", strict=False)
+def test_glide_that_scans_and_writes_survives_its_primary(cluster):
+    process, _ = start_client(cluster, "@valkey/valkey-glide", "cluster", "--shared-client")
+    for _ in range(3):
+        primary = cluster.find_primary()
+        cluster.kill_processes(primary)
+        with expect_known_bug(match="the client is stuck"):
+            assert fetch_report(process)["incomplete_scans"] == []
+            cluster.run_local("start-node", "--node", primary)
+            cluster.wait_until_settled()
+            assert fetch_report(process)["incomplete_scans"] == []

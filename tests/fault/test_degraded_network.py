@@ -7,11 +7,13 @@ import pytest
 
 import faults
 from harness.bulk import connect_native_client, import_client_package
+from harness.known_bugs import expect_known_bug, mark_known_bug
 from harness.programs import TIMEOUT_SECONDS, wait_until
 from network import CLIENTS, Endpoint, use_ethernet_packets
 
 MAX_PACKET_BYTES = 1200  # Below the size to which a peer link falls back.
 MIN_SUSPENSION_SECONDS = 5
+MAX_FAILOVER_SECONDS = 5
 
 
 def start_loaded_cluster(experiment, node_count, **row_settings):
@@ -119,6 +121,21 @@ def test_leader_with_an_unreachable_client_port_is_not_healthy(partitionable_exp
         result = cluster.run_cli("cluster", "wait-healthy", "--timeout", 1, expected_status=1)
         assert expected_text in result.stderr
     cluster.run_cli("cluster", "wait-healthy")
+
+
+@mark_known_bug("no node notices that clients cannot reach their primary")
+def test_primary_fails_over_from_an_unreachable_client_port(partitionable_experiment):
+    experiment = partitionable_experiment
+    cluster = experiment.cluster
+    experiment.start_cluster(3, ["spin-interval=0"], cores=1)
+    primary = cluster.find_primary()
+    with cut_client_port(experiment, primary):
+        deadline = time.monotonic() + MAX_FAILOVER_SECONDS
+        while (node := cluster.find_primary((primary + 1) % 3)) == primary:
+            with expect_known_bug():
+                assert time.monotonic() < deadline
+            time.sleep(0.1)
+        assert cluster.connect_to_node(node).set("key", "value")
 
 
 @pytest.mark.parametrize("has_tls", [False, True])

@@ -17,7 +17,8 @@ under that lock when it exits. Guarding only the handshake would have been cheap
 
 | Option | Why not |
 |---|---|
-| A library context of the client's own | The locks of the table of names and of the random method are global. By reading. |
+| A library context of the client's own | The lock of the table of names is global. In a prototype through `ctypes`, the child's handshake hung with a context from before the fork, and with a new one. |
+| A second instance of the system's library, by `dlmopen()` in the child | The prototype's child crashed, and the cause was not examined. The client would also have to call 76 functions through a table. |
 | A private, statically linked OpenSSL in the wheel | It would fix this, but the client's TLS would no longer get the system's security updates. |
 
 The expected failure `test_child_connects_after_a_fork_beside_another_user_of_openssl` holds the lock of the table of names during a fork.

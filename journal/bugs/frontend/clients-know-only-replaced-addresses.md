@@ -17,3 +17,7 @@ Nothing was built. These options fail on paper, because a node cannot tell a clu
 | Reply `MOVED` or `CLUSTERDOWN` once | The same two defects. |
 
 **Workaround.** Stable addresses or DNS names for the nodes, or `dynamic_startup_nodes=False` in redis-py.
+
+**A second review** found two more options, and built neither. A primary does learn which addresses have cluster clients, since every `CLUSTER SLOTS` asks it; but a standalone client of the
+same host would then get the error. A stopping primary could close its connections and keep answering `CLUSTER SLOTS`; but redis-py asks the failed node last, after addresses that may never
+refuse a connection, so every stop would have to wait for that, and an idle client would still be lost.

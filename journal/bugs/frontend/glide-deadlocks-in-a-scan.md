@@ -17,3 +17,7 @@ a scan ends a node. That check and the refresh after a `MOVED` probably wait for
 
 **The death of its primary** still causes it. `test_pipelines_keep_their_order_while_slots_move` hung in 4 of 16 runs, before and after the
 fixes of 0.5.0. All 64 tasks were stuck while the nodes were idle. The test now scans through a second client, and 30 of 30 clients survived the kill.
+
+**The same happens on Valkey.** With one client for both and three kills of a primary, 7 of 8 clients hung on a Valkey 9 cluster, and 5 of 8 here. With
+[one replica or two](glide-reorders-a-batch.md) it made no difference (4 of 8). A scan of an empty cluster beside single `SET`s did not hang in 12 runs of four kills.
+`test_glide_that_scans_and_writes_survives_its_primary` is expected to fail, depending on timing.

@@ -11,3 +11,10 @@ while the others were served.
 **Test.** `test_node_redis_follows_a_failover`, which is expected to fail.
 
 **Since 0.4.0.** With [forwarding](../../decisions/frontend/resp-forwarding.md), this needs the death of the client's own node, and then affects all slots.
+
+**A control on Valkey 9.** With three primaries and a replica each, the test's client also got no reply after the failover. redis-py 4.3.4 raised `cannot pickle` there too, once
+the primary of slot 0 was dead. So both defects exist on Valkey, but one shard makes them reach every slot.
+
+Neither client sends anything to a living node after the failure, so only an earlier map could help. node-redis would need a second primary to get a `MOVED` from, and redis-py 4.3
+one that precedes the real one in its map. Both would then ask that node for `SCAN` and `DBSIZE` too, and a node cannot tell those commands from a standalone client's, so every
+key would count twice. That trades an outage for a wrong answer, and was not built.

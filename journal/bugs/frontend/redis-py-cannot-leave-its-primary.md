@@ -18,6 +18,9 @@ one such node of three was down, and that client knew only its primary for good.
 
 **Rejected.** Several primaries, even without slots. redis-py asks each for `SCAN` and `DBSIZE`, and would return every key several times.
 
+Two replicas in a cluster of three were rejected too, although 0.4.0 documented two. The second is the node that one failure promotes, which is the bug above, and the synchronous
+client has the same library name. It would serve only once the primary and the listed replica are both down, when three nodes serve nothing.
+
 **Still open.** The asyncio client fails if both of those nodes are down in a cluster of four or fewer, or if the cluster shrinks so that a
 listed replica ranks second.
 
