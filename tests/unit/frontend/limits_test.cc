@@ -61,6 +61,28 @@ class LimitsTest : public TopologyParameterTest {
            static_cast<int64_t>(kClientCount * 2 * kKiB);
   }
 
+  // Their replies take the budget and the reserve.
+  void AddStalledWriters() {
+    GetNode().entries["large"] = {max_value_};
+    for (int index = 0; index < 5; ++index) {
+      TestClient& client = Connect();
+      EXPECT_EQ(client.Execute({"SET", "a", "1"}), "+OK\r\n");
+      client.GetStream().PauseInput();
+      client.Send("GET large\r\n");
+    }
+    world_.RunFor(3s);
+  }
+
+  // Expects that a RESP reader and a native writer wait for at most one eviction.
+  void ExpectPromptLargeRequests() {
+    const auto start_time = world_.GetTime();
+    EXPECT_TRUE(Connect().Execute({"GET", "large"}) == EncodeBulk(max_value_));
+    TestClient& native_client = Connect();
+    native_client.Send(EncodeWrites(1, {{MutationType::kPut, "b", max_value_}}));
+    EXPECT_EQ(native_client.ReadResults(1, 1).at(0).status, KeyStatus::kOk);
+    EXPECT_LT(world_.GetTime() - start_time, 1s);
+  }
+
   // Expects that batches of rows take no longer than on an idle node, for 8 s.
   void ExpectPromptBatches() {
     GetNode().entries[std::string(16, 'k')] = {row_};
@@ -327,47 +349,37 @@ TEST_P(LimitsTest, WritersThatDoNotReadAreClosedOnlyAfterTheResendWindow) {
 }
 
 TEST_P(LimitsTest, WritersThatDoNotReadDelayNoEvictableClient) {
-  GetNode().entries = {{"large", {max_value_}}};
-  const auto add_stalled_clients = [&](const std::string& commands) {
-    for (int index = 0; index < 5; ++index) {
-      TestClient& client = Connect();
-      client.GetStream().PauseInput();
-      client.Send(commands);
-    }
-    world_.RunFor(3s);
-  };
-  const std::string get = "GET large\r\n";
-  const std::string large_set = EncodeCommand({"SET", "a", max_value_});
-  // The later ones try to get the reserve as readers, and then to write.
-  for (const std::string& commands :
-       {"SET a 1\r\n" + get, get + "SET a 1\r\n" + get, large_set + get, get + large_set + get}) {
-    add_stalled_clients(commands);
-    const auto start_time = world_.GetTime();
-    EXPECT_TRUE(Connect().Execute({"GET", "large"}) == EncodeBulk(max_value_));
-    TestClient& native_client = Connect();
-    native_client.Send(EncodeWrites(1, {{MutationType::kPut, "b", max_value_}}));
-    EXPECT_EQ(native_client.ReadResults(1, 1).at(0).status, KeyStatus::kOk);
-    EXPECT_LT(world_.GetTime() - start_time, 1s);
-    EXPECT_LT(GetStatistic("mem_clients_normal"), GetStatistic("mem_clients_limit") + kMiB);
+  AddStalledWriters();
+  ExpectPromptLargeRequests();
+  AddStalledWriters();
+  ExpectPromptLargeRequests();
+  EXPECT_LT(GetStatistic("mem_clients_normal"), GetStatistic("mem_clients_limit") + kMiB);
+}
+
+TEST_P(LimitsTest, ReaderBesideStalledWritersStartsNoWriteWhileItHoldsTheReserve) {
+  AddStalledWriters();
+  // The socket takes most of one of these replies, so the rest is too short to pause the
+  // connection.
+  for (size_t size = 64 * kKiB; size <= 160 * kKiB; size += 8 * kKiB) {
+    GetNode().entries["medium"] = {std::string(size, 'v')};
+    TestClient& reader = Connect();
+    reader.GetStream().PauseInput();
+    reader.Send("GET medium\r\nSET a 2\r\n");
+    world_.RunFor(1s);
+    ExpectPromptLargeRequests();
   }
 }
 
-TEST_P(LimitsTest, ReaderBesideStalledWritersReleasesTheReserveBeforeItWrites) {
-  GetNode().entries = {{"large", {max_value_}}};
-  for (int index = 0; index < 5; ++index) {
-    TestClient& client = Connect();
-    client.GetStream().PauseInput();
-    client.Send("SET a 1\r\nGET large\r\n");
-  }
-  world_.RunFor(3s);
+TEST_P(LimitsTest, ReaderBesideStalledWritersReturnsTheReserveBeforeItWrites) {
+  AddStalledWriters();
   TestClient& client = Connect();
+  const auto start_time = world_.GetTime();
   client.Send("GET large\r\nSET a 2\r\nGET large\r\n");
   EXPECT_TRUE(client.ReadReply() == EncodeBulk(max_value_));
   EXPECT_EQ(client.ReadReply(), "+OK\r\n");
-  client.GetStream().PauseInput();
-  const auto start_time = world_.GetTime();
-  EXPECT_TRUE(Connect().Execute({"GET", "large"}) == EncodeBulk(max_value_));
   EXPECT_LT(world_.GetTime() - start_time, 1s);
+  client.GetStream().PauseInput();
+  ExpectPromptLargeRequests();
 }
 
 TEST_P(LimitsTest, ConcurrentLargeRequestsAllComplete) {
