@@ -50,13 +50,17 @@ WriteCheckpoint TakeOverCheckpoint(Client& client, RowSource& source, const Impo
   // An earlier run may have advanced since the plan was made.
   WriteCheckpoint earlier(client, job.GetTable().id, plan.earlier_input_id);
   WriteCheckpoint::State state = earlier.GetState().value_or(WriteCheckpoint::State{});
+  std::vector<protocol::WriterToken> replaced_tokens = plan.replaced_record_tokens;
+  if (state.token == plan.kept_record_token && state.GetReservedPosition() == 0) {
+    replaced_tokens.push_back(state.token);
+  }
   const bool may_resume = plan.should_resume && state.GetReservedPosition() > 0;
   if (may_resume && plan.continues_record) {
     // Skipping the written rows can take long, and a job without a record counts as killed.
     state.token = job.GetToken();
     state.needs_comparison = plan.needs_comparison;
     earlier.Save(state);
-    job.RecordInput({.identity = source.GetIdentity()}, plan.replaced_record_tokens);
+    job.RecordInput({.identity = source.GetIdentity()}, replaced_tokens);
   }
   const bool is_resumed = may_resume && source.PrepareResumption(state);
   if (is_resumed) {
@@ -69,7 +73,7 @@ WriteCheckpoint TakeOverCheckpoint(Client& client, RowSource& source, const Impo
   state.contents_id = source.GetIdentity().contents_id;
   WriteCheckpoint checkpoint(client, job.GetTable().id, plan.command.input_id);
   checkpoint.Save(std::move(state));
-  job.RecordInput({.identity = source.GetIdentity()}, plan.replaced_record_tokens);
+  job.RecordInput({.identity = source.GetIdentity()}, replaced_tokens);
   if (earlier.GetState() && plan.earlier_input_id != plan.command.input_id) earlier.Remove();
   return checkpoint;
 }

@@ -95,6 +95,8 @@ struct ImportPlan {
   // With `finished_result`: such a run was interrupted, and this one finishes its job.
   bool replaces_job = false;
   std::vector<protocol::WriterToken> replaced_record_tokens;  // See protocol::RecordInput.
+  // Of the record of a prefix of this input, which is replaced too if its run has sent no row.
+  std::optional<protocol::WriterToken> kept_record_token;
   // Of earlier, unfinished runs, from checkpoints that this run may replace.
   std::vector<protocol::InputRecord> added_records;
   bool continues_record = false;  // The checkpoint is that of a recorded run of this input.

@@ -214,6 +214,7 @@ std::optional<InputRecord> ImportTarget::FindLastRun(RowSource& source, ImportPl
       plan.replaced_record_tokens.push_back(record.token);
     }
   }
+  if (shortest_run) plan.kept_record_token = shortest_run->token;
   if (shortest_run && must_add_shortest_run) plan.added_records.push_back(*shortest_run);
   // After a rollback, the input is still that of this version, whatever a later one has got.
   return last_table_run && last_table_run->is_finished ? last_table_run : last_run;

@@ -2,7 +2,9 @@
 
 import pytest
 
-from harness.bulk import ArrayFiles, connect_native_client, export_table, get_error, import_arrays
+from harness.bulk import (ArrayFiles, connect_native_client, export_table, get_error, import_arrays,
+                          start_cli)
+from harness.known_bugs import expect_known_bug, mark_known_bug
 from released_rows import extract_cluster
 from released_tables import build_table_arrays
 
@@ -40,3 +42,18 @@ def test_unchanged_rows_other_ids_and_new_versions_need_no_flag(cluster, tmp_pat
     cluster.run_cli("import", "--table", "items", "--new-version", *files.flags)
     rows[1:] += 1
     export_table(cluster, tmp_path, "items").assert_contents(ids, rows)
+
+
+@mark_known_bug("0.4.0 has stored no contents, so only refusing every later import would be safe")
+def test_finished_import_is_recognized_after_a_later_one(cluster, tmp_path):
+    extract_cluster(cluster, "0.4.0")
+    cluster.run_local("start")
+    ids, rows = build_table_arrays("items")
+    command = ["import", "--table", "items"]
+    cluster.run_cli(*command, *ArrayFiles(tmp_path, "new").save_arrays(ids, rows + 1).flags,
+                    "--restart")
+    files = ArrayFiles(tmp_path, "repeated").save_arrays(ids, rows)
+    start_cli(cluster, *command, *files.flags).communicate()
+    exported_files = export_table(cluster, tmp_path, "items")
+    with expect_known_bug():
+        exported_files.assert_contents(ids, rows + 1)

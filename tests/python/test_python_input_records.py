@@ -128,6 +128,15 @@ def test_repeated_batches_keep_a_successor_that_began_with_their_sent_rows(clien
     assert read_values(client, table.name) == {4}
 
 
+def test_batches_that_have_sent_no_row_refuse_no_later_input(client, table):
+    padding_batch = make_rows(0, 1)
+    interrupt_batches(client, table.name, [padding_batch])
+    assert not table.get_rows(0)[1]
+    for value in 1, 2:
+        client.import_batches(table.name, [padding_batch, make_rows(value, 2999)])
+        assert read_values(client, table.name) == {0, value}
+
+
 @pytest.mark.parametrize("history", ["finished", "interrupted", "replaced", "rewritten", "resumed"])
 def test_only_a_known_input_needs_restart_after_a_publication(shared_cluster, client, table,
                                                               tmp_path, history):
