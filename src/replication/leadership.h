@@ -34,7 +34,6 @@ struct Adoption {
   Epoch recovery_epoch = 0;
   absl::InlinedVector<Answer, protocol::kReplicaCount> answers;  // At most one per node.
   Instant start_time;
-  Instant leader_answer_time;  // Of the active configuration's leader.
   Instant support_expiry = Instant::min();
   Instant earlier_lease_expiry = Instant::min();  // See SealReply::earlier_lease_ns.
   Answer source;                                  // Whose log is being fetched.

@@ -1,5 +1,8 @@
 """What leaderless reads need is prepared although no client is reading."""
 
+import pytest
+import slotkv
+
 from harness.programs import wait_until
 
 
@@ -13,3 +16,16 @@ def test_followers_of_a_crashed_leader_start_sessions_before_any_read(cluster):
     cluster.kill_processes(3)
     cluster.kill_processes(0)
     wait_until(lambda: all(get_counter(cluster, node, "leaderless_sessions") for node in (1, 2)))
+
+
+@pytest.mark.parametrize("read_mode", ["client_clock", "confirm"])
+def test_first_get_of_a_client_needs_no_failover(cluster, read_mode):
+    cluster.create(cores=1, server_option=f"read-mode={read_mode}")
+    cluster.wait_until_settled()
+    [key] = cluster.list_keys_of_leader(0, 1)
+    leader, etcd = cluster.get_processes(0, 3)
+    with slotkv.Client(cluster.get_address(0)) as client:
+        client.put(key, b"value")
+        etcd.kill()
+        leader.kill()
+        assert client.get(key) == b"value"

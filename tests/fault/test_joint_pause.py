@@ -7,8 +7,31 @@ import time
 
 import psutil
 import pytest
+import redis
 
+from harness.wire import fetch_replicas
 from test_paused_clock import CLOCK_LIBRARY_SOURCE, restart_with_stoppable_clocks
+from test_time_to_live import set_clocks
+
+
+class StoppedClocks:
+    """Suspends `processes`, whose clocks read `pause_path`."""
+
+    def __init__(self, processes, pause_path):
+        self._processes, self._pause_path = processes, pause_path
+        for process in processes:
+            process.suspend()
+        self._start_time = time.monotonic()
+
+    def resume_beside(self, suspended_processes):
+        """Those would tell the resumed nodes of the new map within a millisecond."""
+        for process in suspended_processes:
+            process.suspend()
+        pause_seconds = int(time.monotonic() - self._start_time) + 1
+        time.sleep(self._start_time + pause_seconds - time.monotonic())
+        set_clocks(self._pause_path, pause_seconds)
+        for process in self._processes:
+            process.resume()
 
 
 def start_client(cluster, pause_path, environment, *arguments):
@@ -59,3 +82,38 @@ def test_client_that_pauses_with_the_leader_reads_no_stale_value(
     for process in other_processes:
         process.resume()
     assert client.stdout.readline() == b"b'new'\n"
+
+
+def list_replicas(cluster, key):
+    with cluster.open_socket() as connection:
+        return fetch_replicas(connection)[redis.crc.key_slot(key)]
+
+
+def test_client_that_pauses_with_both_followers_reads_no_stale_value(
+        cluster, tmp_path, python_environment):
+    cluster.create(nodes=5, cores=1, server_option="read-mode=client_clock")
+    cluster.wait_until_settled()
+    [key] = cluster.list_keys_of_leader(0, 1)
+    _, *followers = list_replicas(cluster, key)
+    pause_path = restart_with_stoppable_clocks(cluster, followers, tmp_path)
+    cluster.run_cli("put", key.decode(), "old")
+    follower_processes = cluster.get_processes(*followers)
+    other_processes = cluster.get_processes(*set(range(6)) - set(followers))
+    client = start_client(cluster, pause_path, python_environment, "all_slots", "get", key.decode())
+    assert client.stdout.readline() == b"idle\n"
+
+    clocks = StoppedClocks([*follower_processes, psutil.Process(client.pid)], pause_path)
+    # If this put succeeded, the followers could still answer the client with the old value.
+    put = cluster.programs.start_process("slotkv", "put", key.decode(), "new", "--timeout", 12,
+                                         "--seed", cluster.seed)
+    put.communicate()
+    client.stdin.write(b"\n")
+    client.stdin.flush()
+    clocks.resume_beside(other_processes)
+    assert client.stdout.readline() == b"reading\n"
+    time.sleep(0.2)
+    for process in other_processes:
+        process.resume()
+    assert client.stdout.readline() in (b"b'old'\n", b"b'new'\n")
+    assert put.returncode != 0
+    cluster.run_cli("put", key.decode(), "newer", "--timeout", 60)

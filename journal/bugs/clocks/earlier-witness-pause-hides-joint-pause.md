@@ -29,13 +29,13 @@ Counting every gap between two replies as lost time would need no heartbeat. It 
 
 **What remains** (reasoned, not run). A witness learns of its pause within 100 ms, and only if it exceeds about 30 ms. Until then it can hide a joint pause of the same length. That is too short for a failover, but not for a commit by the followers.
 
-**Open: a slow client waits for a failover.** An independent model tester showed that for a client which reads every 0.6 s. It has no witness for an anchor from before the crash. Nor has a client that has only written.
+**A slow client waited for a failover.** An independent model tester showed that for a client which reads every 0.6 s. It has no witness for an anchor from before the crash. Nor has a client that has only written.
 
 I fixed that, and undid the fix (85bda54d). For 10 s after a get, the client's background thread probed each connection that had been silent for 250 ms, and the tester's get then took 1 ms instead of waiting.
 Another model tester pointed out that such a client had been safe from a [joint pause](limits-of-clocks.md), since all of its gets were confirmed, and no longer was.
 That holds for any fix. A leader's crash looks the same as a pause of the client and both followers, after which the leader has replaced them. So each client that does not wait in the first case gets a stale value in the second, and the right answer wins.
-A fix first needs the rule that a leader never replaces both followers.
+The rule that [a leader never replaces both followers](leader-replaces-paused-followers.md) has since fixed both.
 
-**Cost.** A client that hears from a witness less often than every 500 ms gets confirmations, which take one more round trip, and has no leaderless reads. A small batch with such a witness for only some keys repeats those.
+**Cost.** A client that hears from a witness less often than every 500 ms gets confirmations, which take one more round trip. A small batch with such a witness for only some keys repeats those.
 
-**Tests.** `NodeClockTest.SilentNodeVouchesForNoEarlierRequest`, `DelayedRepliesAreNoSilence` and `FrozenClockTest.ReportedTimeIncludesAPauseThatOnePeerHasShown`. `bug_slow_client_waits_for_failover` is expected to fail.
+**Tests.** `NodeClockTest.SilentNodeVouchesForNoEarlierRequest`, `DelayedRepliesAreNoSilence` and `FrozenClockTest.ReportedTimeIncludesAPauseThatOnePeerHasShown`.

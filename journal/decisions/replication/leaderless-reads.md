@@ -45,7 +45,7 @@ old, so its margin alone exceeds 25 ms. Each connection now has three anchors, f
 |---|---|---|
 | Serve x from the log, uncommitted | Commit and apply x | An entry that is durable on both followers is adopted by every seal. Reads then use the index as always. |
 | Each read asks B for the slot's entries | One exchange of logs for all of L's slots, then an empty confirmation per group of reads | A third of all lookups take this path for 0.85 s. A session is a read lease of no duration, so the grants, the waiters and the stalls of follower reads serve it. |
-| Every seal includes a follower | Reads end 2 s after L's last heartbeat reply, and L waits that long before it replaces both followers | A slot whose leader outlives both followers still recovers without an operator. |
+| Every seal includes a follower | Reads end 2 s after L's last heartbeat reply, and L waits that long before it replaces both followers | A slot whose leader outlives both followers still recovers without an operator. That gave a stale get, and 0.5.0 [returns to the first design](../../bugs/clocks/leader-replaces-paused-followers.md). |
 | The followers commit in the pending epoch too | They only keep reading there | A passed lease relies on nothing being committed in that epoch. |
 | The client moves gets to a follower | It sends them there as well, with a flag of its own | A false suspicion then delays nothing, and requests no grant, which would slow writes for 10 s. |
 

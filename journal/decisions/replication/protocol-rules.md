@@ -74,8 +74,8 @@ another suite.
 | Each read needs a later reply of the other follower. | `EachReadNeedsTheConfirmationOfThePartner` |
 | A message of the leader, an activation, or another leader's pending epoch at either follower ends the reads. | `MessageOfTheLeaderToEitherFollowerEndsTheSession`, `ReadsContinueUntilTheSuccessorIsActivated`, `PendingEpochOfAnotherLeaderEndsTheGrant` |
 | A follower stops reading before it drops its contents for a copy. | `FollowerStopsReadingBeforeItDropsItsContents` |
-| A leader that replaces both followers waits until their window has ended. | `LeaderReplacesBothFollowersOnlyAfterTheirReadsHaveEnded` |
-| Neither an entry's age nor the window rests on a clock that can stop. | `FrozenClockTest.EntryBecomesOverdueDuringAPauseThatTheLeaseOutlasts`, `FrozenClockTest.LeaderlessWindowEndsDuringAPause` |
+| No configuration replaces both followers without the answer of one, or the restart of both. | `LeaderReplacesNoPairOfFollowersThatCanRead`, `ReconfigurationTest.LeaderThatOutlivesBothFollowersAwaitsOneOfThem` |
+| An entry's age does not rest on a clock that can stop. | `FrozenClockTest.EntryBecomesOverdueDuringAPauseThatTheLeaseOutlasts` |
 
 ## Scenarios that have broken other stores
 

@@ -243,7 +243,7 @@ bool ClockVerifier::AsksOnlyLeaders(const Call& call) const {
 }
 
 bool ClockVerifier::AddWitnesses(Call& call, NodeSet& nodes, Instant now) {
-  // Probes alternate between the followers, so that each has the anchors for leaderless reads.
+  // Probes alternate between the followers, so that each stays a witness and has anchors.
   const bool is_reversed = (context_.random.DrawNonZero() & 2) != 0;
   const auto get_rank = [&](NodeId node) {
     if (!HasClockSample(cluster_.FindLink(node))) return std::tuple(Rank::kUnusable, true, +node);
@@ -318,7 +318,7 @@ StartBound ClockVerifier::ChooseClaim(const Call& call, Instant now) {
     }
     if (IsQuorum(call, SelectWitnesses(predictions_, claim))) return claim;
   }
-  // A node that was silent recently would exclude the anchors that a leaderless read of another
+  // A node that was silent recently would exclude the anchors that a lease read of another
   // item needs. If an item needs that node as its witness, it is repeated under a weaker claim.
   const Instant max_anchor_time = FindMaxAnchorTime(call, now);
   for (const Evidence& prediction : std::span(middle, predictions_.end())) {

@@ -92,7 +92,7 @@ class ClockVerifier {
   bool AsksOnlyLeaders(const Call& call) const;
   // Adds the replicas to be probed to `nodes`. Returns false if no item can get a witness.
   bool AddWitnesses(Call& call, NodeSet& nodes, Instant now);
-  // Probes the replicas besides `nodes` that would soon count as silent. A leaderless read needs
+  // Probes the replicas besides `nodes` that would soon count as silent. A hedged read needs
   // both followers, also one that is ranked too low to be chosen as a witness.
   void ProbeIdleReplicas(Call& call, NodeSet nodes, Instant now) const;
   void AddPrediction(const NodeLink& link, Instant now);

@@ -16,11 +16,10 @@ bool FollowerGate::Validate(SlotId slot, uint16_t version, const ReadTime& time)
   if (read_count < Lease::kMaxReadCount) {
     lease.read_count.store(read_count + 1, std::memory_order_relaxed);
   }
-  const bool is_covered =
-      lease.is_leaderless
-          ? IsInLeaderlessWindow(slot, time) && (lease.expiry.load() > time.arrival_time ||
-                                                 SLOTKV_PLANTED_BUG("skip_partner_confirmation"))
-          : time.IsCoveredBy(lease.expiry.load(), kUsableReadLeaseDuration);
+  const bool is_covered = lease.is_leaderless
+                              ? lease.expiry.load() > time.arrival_time ||
+                                    SLOTKV_PLANTED_BUG("skip_partner_confirmation")
+                              : time.IsCoveredBy(lease.expiry.load(), kUsableReadLeaseDuration);
   if (lease.is_leaderless && is_covered) SLOTKV_PROBE("replication.leaderless_read");
   // A lease is reused only after its grants have ended, so the version is read last.
   return (is_covered || SLOTKV_PLANTED_BUG("skip_read_lease_check")) && GetVersion(slot) == version;

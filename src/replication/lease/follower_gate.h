@@ -52,8 +52,6 @@ class FollowerGate {
     std::atomic<uint32_t> read_count{0};
     // When the latest renewal was sent, or Instant::max() while a read waits for another.
     std::atomic<Instant> renewal_time{Instant::min()};
-    // For a leaderless session: the send time of the last heartbeat that the leader has answered.
-    std::atomic<Instant> leader_support_time{Instant::min()};
   };
 
   // A set of the keys of one slot, with one bit for all keys that hash to it.
@@ -71,12 +69,6 @@ class FollowerGate {
   // Returns whether `version` of `slot` is a grant from the other follower.
   bool IsLeaderless(SlotId slot, uint16_t version) const {
     return IsGranted(version) && slots_[slot].lease.load()->is_leaderless;
-  }
-  // Returns whether a read of `time` began before the leader could replace both followers.
-  // Requires: the slot has had a grant.
-  bool IsInLeaderlessWindow(SlotId slot, const ReadTime& time) const {
-    return slots_[slot].lease.load()->leader_support_time.load() > time.min_leader_support_time ||
-           SLOTKV_PLANTED_BUG("read_after_leaderless_window");
   }
 
   static KeyMask GetKeyMask(std::string_view key) {

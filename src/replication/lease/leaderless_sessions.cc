@@ -169,8 +169,7 @@ void LeaderlessSessions::Poll(Instant now) {
 }
 
 bool LeaderlessSessions::IsInWindow(NodeId leader, Instant now) const {
-  return now < leases_.GetReceivedSupportTime(leader) + kUsableLeaderlessWindow ||
-         SLOTKV_PLANTED_BUG("read_after_leaderless_window");
+  return now < leases_.GetReceivedSupportTime(leader) + kLeaderlessWindow;
 }
 
 void LeaderlessSessions::StartSessions(Member leader, Instant now) {
@@ -221,18 +220,16 @@ void LeaderlessSessions::ContinueSession(RequesterSession& session, Instant now)
   if (!session.is_active) return;
   FollowerGate::Lease& lease = session.lease;
   // The table forgets this time if the leader's node restarts.
-  const Instant support_time = std::max(lease.leader_support_time.load(),
+  const Instant support_time = std::max(session.leader_support_time,
                                         leases_.GetReceivedSupportTime(session.group.leader.node));
   // The reply ends the session. That to the first probe can have been lost with its connection.
-  if (lease.leader_support_time.exchange(support_time) < support_time &&
+  if (std::exchange(session.leader_support_time, support_time) < support_time &&
       session.request_index > 0) {
     if (Peer* const leader = core_.peers.FindPeer(session.group.leader.node, session.first_slot)) {
       SendMessage(*leader, MessageHeader{MessageType::kLeaderProbe});
     }
   }
-  const Instant window_end = SLOTKV_PLANTED_BUG("read_after_leaderless_window")
-                                 ? Instant::max()
-                                 : support_time + kUsableLeaderlessWindow;
+  const Instant window_end = support_time + kLeaderlessWindow;
   if (now >= window_end ||
       (session.is_awaiting_reply && now >= session.request_time + kReplyTimeout)) {
     return EndSession(session);
@@ -294,7 +291,10 @@ LeaderlessSessions::ResponderSession* LeaderlessSessions::AdmitRequest(
       responder_sessions_[{group.leader.node, {sender.member.node, sender.loop}}];
   if (std::tie(sender.member.incarnation, request.session_id) >
       std::tie(session.group.partner.incarnation, session.id)) {
-    session = {{.is_active = true, .group = group, .id = request.session_id}};
+    // The requester's clock may have stopped.
+    session = {{.is_active = IsInWindow(group.leader.node, core_.host.GetTime()),
+                .group = group,
+                .id = request.session_id}};
     is_idle_ = false;
   }
   if (!session.is_active || session.group != group || session.id != request.session_id ||

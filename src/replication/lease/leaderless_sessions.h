@@ -20,8 +20,8 @@ namespace slotkv::replication {
 // configuration changes, which the next reply reports. A reply therefore confirms the reads of all
 // granted slots that arrived before its request was sent.
 //
-// A leader can also replace both followers without their knowledge. It first waits for
-// kLeaderlessWindow, and FollowerGate refuses the reads that begin later.
+// No configuration replaces both followers without the knowledge of one, so none of this rests on
+// a clock.
 class LeaderlessSessions {
  public:
   LeaderlessSessions(const CoreServices& core, const LeaseTable& leases, FollowerGate& gate,
@@ -86,6 +86,8 @@ class LeaderlessSessions {
     Peer* partner = nullptr;
     SlotId first_slot = 0;  // For which it was started.
     bool is_awaiting_reply = false;
+    // The send time of the last heartbeat that the leader has answered.
+    Instant leader_support_time = Instant::min();
     SlotSweep ungranted_slots;
   };
 

@@ -24,9 +24,9 @@ enum class LeaseLength : uint8_t { kLong, kShort };
 // heartbeat of its leader. See follower_committer.h.
 inline constexpr Duration kFollowerCommitDelay = std::chrono::milliseconds(25);
 inline constexpr Duration kUsableFollowerCommitDelay = SubtractDriftMargin(kFollowerCommitDelay);
-// A leader's heartbeat reply lets a follower serve leaderless reads for this long.
+// A leaderless session ends this long after the leader's last heartbeat reply. Only a forced
+// recovery beside running followers needs that limit.
 inline constexpr Duration kLeaderlessWindow = std::chrono::seconds(2);
-inline constexpr Duration kUsableLeaderlessWindow = SubtractDriftMargin(kLeaderlessWindow);
 
 // Changes whenever a follower offers to commit entries of one leader. Zero before the first offer.
 using CommitOfferId = uint64_t;

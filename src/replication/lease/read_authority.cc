@@ -51,9 +51,7 @@ ReadTicket ReadAuthority::BeginFollowerRead(ReadTicket ticket, const ReadTime& t
   const SlotId slot = ticket.slot;
   const uint16_t version = gate.GetVersion(slot);
   const ReadTicket granted_ticket{ticket.route.ToFollowerRoute(version), slot};
-  if (gate.IsLeaderless(slot, version)) {
-    return gate.IsInLeaderlessWindow(slot, time) ? granted_ticket : ticket;
-  }
+  if (gate.IsLeaderless(slot, version)) return granted_ticket;
   if (scope != ReadScope::kFollower || ticket.route.kind == SlotRoute::Kind::kHold) return ticket;
   if (!FollowerGate::IsGranted(version)) {
     return {gate.MayAwaitGrant(slot, time.arrival_time) ? SlotRoute{} : ticket.route, slot,

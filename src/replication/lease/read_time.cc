@@ -1,7 +1,5 @@
 #include "replication/lease/read_time.h"
 
-#include <span>
-
 #include "base/instrumentation.h"
 
 namespace slotkv::replication {
@@ -23,13 +21,8 @@ ReadTime ClientClock::ConvertSendTime(uint64_t send_time_ns, const protocol::Clo
   ReadTime time = lease_anchors_.ConvertRequest(request, claim, kLeaseAnchorInterval);
   time.min_append_time = append_anchors_.ConvertRequest(request, claim, kFollowerCommitDelay)
                              .GetMinRequestTime(kUsableFollowerCommitDelay);
-  time.min_leader_support_time =
-      window_anchors_.ConvertRequest(request, claim).GetMinRequestTime(kUsableLeaderlessWindow);
   if (SLOTKV_PLANTED_BUG("entry_age_by_node_clock")) {
     time.min_append_time = node_time.min_append_time;
-  }
-  if (SLOTKV_PLANTED_BUG("leaderless_window_by_node_clock")) {
-    time.min_leader_support_time = node_time.min_leader_support_time;
   }
   return time;
 }
@@ -47,24 +40,6 @@ ReadTime ClientClock::AnchorPair::ConvertRequest(Anchor request, const protocol:
   // The client's next claims will exclude both anchors too.
   if (claim.max_anchor_age_ns > 0) next_anchor_ = request;
   return ReadTime::WithoutClock(arrival_time);
-}
-
-ReadTime ClientClock::AnchorSeries::ConvertRequest(Anchor request,
-                                                   const protocol::ClockClaim& claim) {
-  if (count_ == 0 || request.arrival_time >= anchors_.front().arrival_time + kInterval) {
-    std::shift_right(anchors_.begin(), anchors_.end(), 1);
-    anchors_.front() = request;
-    count_ = std::min(count_ + 1, kAnchorCount);
-  }
-  // An anchor that is older than the window only adds to the drift margin.
-  const Anchor* choice = nullptr;
-  for (const Anchor& anchor : std::span(anchors_).first(count_)) {
-    if (!IsAnchorCovered(anchor, request, claim)) break;
-    choice = &anchor;
-    if (anchor.arrival_time + kUsableLeaderlessWindow <= request.arrival_time) break;
-  }
-  return choice != nullptr ? ConvertByAnchor(*choice, request, claim)
-                           : ReadTime::WithoutClock(request.arrival_time);
 }
 
 bool ClientClock::IsAnchorCovered(Anchor anchor, Anchor request,

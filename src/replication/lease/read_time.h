@@ -9,7 +9,6 @@
 #pragma once
 
 #include <algorithm>
-#include <array>
 #include <cstdint>
 #include <optional>
 
@@ -23,8 +22,7 @@ namespace slotkv::replication {
 struct ReadTime {
   // For a node whose clock never stops.
   static ReadTime FromNodeClock(Instant arrival_time) {
-    return {arrival_time, Instant::min(), arrival_time, arrival_time - kUsableFollowerCommitDelay,
-            arrival_time - kUsableLeaderlessWindow};
+    return {arrival_time, Instant::min(), arrival_time, arrival_time - kUsableFollowerCommitDelay};
   }
   static ReadTime WithoutClock(Instant arrival_time) {
     return {arrival_time, arrival_time, arrival_time};
@@ -44,10 +42,8 @@ struct ReadTime {
   Instant anchor_time;
   // The read began no later than this, on a clock that has not stopped since `anchor_time`.
   Instant max_start_time;
-  // GetMinRequestTime() of kUsableFollowerCommitDelay and of kUsableLeaderlessWindow. Each has an
-  // anchor of its own, whose age suits that duration.
+  // GetMinRequestTime() of kUsableFollowerCommitDelay, by an anchor whose age suits that duration.
   Instant min_append_time = arrival_time;
-  Instant min_leader_support_time = arrival_time;
 };
 
 // Derives the ReadTime of one connection's requests from their send times on the client's clock.
@@ -78,27 +74,12 @@ class ClientClock {
     std::optional<Anchor> next_anchor_;
   };
 
-  // A leaderless read needs an anchor from before the leader's failure, within whatever age its
-  // claim allows. Claims differ from call to call, so none of them replaces an anchor here.
-  class AnchorSeries {
-   public:
-    ReadTime ConvertRequest(Anchor request, const protocol::ClockClaim& claim);
-
-   private:
-    static constexpr size_t kAnchorCount = 12;
-    static constexpr Duration kInterval = kUsableLeaderlessWindow / (kAnchorCount - 2);
-
-    std::array<Anchor, kAnchorCount> anchors_;  // The newest is the first.
-    size_t count_ = 0;
-  };
-
   static bool IsAnchorCovered(Anchor anchor, Anchor request, const protocol::ClockClaim& claim);
   // Requires: IsAnchorCovered().
   static ReadTime ConvertByAnchor(Anchor anchor, Anchor request, const protocol::ClockClaim& claim);
 
   AnchorPair lease_anchors_;
   AnchorPair append_anchors_;
-  AnchorSeries window_anchors_;
 };
 
 }  // namespace slotkv::replication

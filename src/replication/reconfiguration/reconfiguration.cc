@@ -56,8 +56,31 @@ bool MayHaveLostSource(const Adoption& adoption) {
          std::ranges::none_of(adoption.answers, is_up_to_date);
 }
 
-// Returns whether no further entry can commit in the active epoch, and some answer holds every
-// committed one.
+// Returns whether the active followers could go on serving reads after the pending configuration is
+// activated. They stop once either has applied it, or has exited. No timeout proves that, because
+// their clocks can stop together with a client's.
+bool MayFollowersKeepReading(const Adoption& adoption) {
+  if (adoption.active.voters.size() < protocol::kReplicaCount ||
+      SLOTKV_PLANTED_BUG("replace_both_followers")) {
+    return false;
+  }
+  size_t restarted_count = 0;
+  // A process with an empty disk can have replaced one that still runs on another machine.
+  bool has_kept_disk = false;
+  for (const Member follower : std::span(adoption.active.voters).subspan(1)) {
+    if (adoption.pending.HasVoter(follower)) return false;
+    for (const Answer& answer : adoption.answers) {
+      if (answer.member == follower) return false;
+      if (answer.member.node != follower.node) continue;
+      ++restarted_count;
+      has_kept_disk |= answer.last.epoch >= adoption.active.epoch;
+    }
+  }
+  return restarted_count + 1 < protocol::kReplicaCount || !has_kept_disk;
+}
+
+// Returns whether no further entry can commit in the active epoch, some answer holds every
+// committed one, and the followers cannot outlast the epoch.
 bool IsSealComplete(const Adoption& adoption) {
   const auto has_answered = [&](NodeId node) {
     return std::ranges::any_of(adoption.answers,
@@ -69,7 +92,7 @@ bool IsSealComplete(const Adoption& adoption) {
   }
   if (adoption.is_recovery_forced) return !MayHaveLostSource(adoption);
   // Only the leader commits, and only what is durable in its own log.
-  if (HasOldLeaderAnswered(adoption)) return true;
+  if (HasOldLeaderAnswered(adoption)) return !MayFollowersKeepReading(adoption);
   size_t answer_count = 0;
   size_t named_count = 0;
   size_t up_to_date_count = 0;
@@ -122,35 +145,6 @@ Instant GetOldLeaseExpiry(const Adoption& adoption) {
                                                      : adoption.earlier_lease_expiry;
   }
   return SLOTKV_PLANTED_BUG("skip_lease_wait") ? Instant::min() : adoption.support_expiry;
-}
-
-// Returns whether the active followers could go on serving leaderless reads after the pending
-// configuration is activated. They stop once either has applied it, or has exited.
-bool MayFollowersKeepReading(const Adoption& adoption) {
-  if (adoption.active.voters.size() < protocol::kReplicaCount || !HasOldLeaderAnswered(adoption) ||
-      SLOTKV_PLANTED_BUG("skip_leaderless_window_wait")) {
-    return false;
-  }
-  size_t restarted_count = 0;
-  // A process with an empty disk can have replaced one that still runs on another machine.
-  bool has_kept_disk = false;
-  for (const Member follower : std::span(adoption.active.voters).subspan(1)) {
-    if (adoption.pending.HasVoter(follower)) return false;
-    for (const Answer& answer : adoption.answers) {
-      if (answer.member == follower) return false;
-      if (answer.member.node != follower.node) continue;
-      ++restarted_count;
-      has_kept_disk |= answer.last.epoch >= adoption.active.epoch;
-    }
-  }
-  return restarted_count + 1 < protocol::kReplicaCount || !has_kept_disk;
-}
-
-// Returns until when any replica can serve reads of the active epoch.
-Instant GetOldReadsEndTime(const Adoption& adoption) {
-  if (!MayFollowersKeepReading(adoption)) return GetOldLeaseExpiry(adoption);
-  SLOTKV_PROBE("replication.leaderless_window_wait");
-  return std::max(GetOldLeaseExpiry(adoption), adoption.leader_answer_time + kLeaderlessWindow);
 }
 
 }  // namespace
@@ -210,7 +204,7 @@ void Reconfigurator::AdvanceAdoption(Replica& replica) {
   }
   // Adopting only afterwards gives a live old leader time to answer, so that its writes in flight
   // commit instead of ending with an unknown outcome.
-  if (const Instant expiry = GetOldReadsEndTime(adoption); core_.host.GetTime() < expiry) {
+  if (const Instant expiry = GetOldLeaseExpiry(adoption); core_.host.GetTime() < expiry) {
     SLOTKV_PROBE("replication.lease_wait");
     reconfiguration_sweep_.Push(replica.slot);
     reconfiguration_sweep_.LimitStartTime(expiry + kSweepDelay);
@@ -377,7 +371,6 @@ void Reconfigurator::RecordAnswer(Adoption& adoption, Member member, const SealR
   if (member == adoption.active.GetLeader()) {
     adoption.has_old_leader_promised = has_promised && !SLOTKV_PLANTED_BUG("seal_ignores_promise");
     adoption.earlier_lease_expiry = get_expiry(reply.earlier_lease_ns);
-    adoption.leader_answer_time = core_.host.GetTime();
   }
 }
 
@@ -387,8 +380,7 @@ void Reconfigurator::SendSeals(Replica& replica, uint8_t flags, bool is_retry) {
   RecordAnswer(adoption, core_.cluster.GetSelf(),
                seal_responder_.MakeSealReply(replica, adoption.active));
   // A leader that succeeds itself and keeps a follower needs no other answer.
-  if (!HasOldLeaderAnswered(adoption) || !IsSealComplete(adoption) ||
-      MayFollowersKeepReading(adoption)) {
+  if (!HasOldLeaderAnswered(adoption) || !IsSealComplete(adoption)) {
     for (const NodeId node : GetSealedNodes(adoption)) {
       const Answer* const answer = FindAnswer(adoption, node);
       if (answer != nullptr && answer->is_verified) continue;

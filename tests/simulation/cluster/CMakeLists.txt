@@ -84,8 +84,8 @@ endforeach()
 # The rarest of these fails one such seed in about 50.
 foreach(bug commit_on_one_offer entry_age_by_node_clock grant_ignores_own_log
             grant_ignores_partner_log ignore_commit_offer offer_commit_after_heartbeat
-            offer_recent_entry read_after_leaderless_window read_beside_overdue_entry
-            requester_ignores_leader responder_ignores_leader skip_leaderless_window_wait
+            offer_recent_entry read_beside_overdue_entry
+            requester_ignores_leader responder_ignores_leader replace_both_followers
             short_support_counts_as_long skip_partner_confirmation)
   add_test(NAME ClusterSimulation.CatchesPlantedBug/${bug}
            COMMAND slotkv-simulate --seed-count 100000 --scenario "leader outages"

@@ -33,7 +33,7 @@ LeaderOutages::LeaderOutages(RunContext& context, History& history, Cluster& clu
 void LeaderOutages::StartOutage() {
   end_time_ = single_writer_time_ = Instant::max();
   for (NativeClient* const client : clients_) {
-    // The client's clock covers leaderless reads only on a connection that was in use before.
+    // A witness vouches only for a connection that was in use before.
     for (Register* const& target : registers_) {
       client->GetRegisters({&target, 1}, kAvailabilityTimeout, [](std::span<const Status>) {});
     }
@@ -112,7 +112,7 @@ Duration LeaderOutages::DisconnectLeaderWithShortLease() {
          context_.scenario.network.retransmission_delay.maximum;
 }
 
-// The two followers and one client reach only each other, while the leader replaces both.
+// The two followers and one client reach only each other, while the leader tries to replace both.
 Duration LeaderOutages::DisconnectFollowers() {
   spdlog::warn("FAULT disconnection of both followers");
   SLOTKV_PROBE("fault.disconnected_followers");

@@ -96,7 +96,7 @@ TEST_F(FollowerFrontendTest, HedgingFramesAskEachCoreOnceToKeepItsLeases) {
 }
 
 TEST_F(FollowerFrontendTest, LateConfirmationCompletesALeaderlessReadOfAHeldSlot) {
-  FollowerGate::Lease session{.is_leaderless = true, .leader_support_time = Instant::max()};
+  FollowerGate::Lease session{.is_leaderless = true};
   GetNode().SetRoute("k", RouteKind::kHold);
   GetGate().BeginGrant(slot_, session);
   TestClient& client = Connect();

@@ -28,10 +28,10 @@ foreach(bug acknowledge_at_one_replica acknowledge_before_sync commit_in_pending
             commit_on_one_offer grant_ignores_own_log grant_ignores_partner_log ignore_commit_offer
             leaderless_in_any_pending_epoch offer_before_sync offer_commit_after_heartbeat
             offer_in_pending_epoch offer_recent_entry offer_under_grant
-            pass_lease_after_commit_offer read_after_leaderless_window read_beside_overdue_entry
+            pass_lease_after_commit_offer read_beside_overdue_entry
             requester_ignores_leader responder_ignores_leader responder_ignores_map
             responder_ignores_own_activation
-            skip_leaderless_window_wait skip_partner_confirmation
+            replace_both_followers skip_partner_confirmation
             joint_commit_on_one_follower joint_lease_from_one_follower joint_quorum_of_any_voter
             seal_ignores_promise skip_provisional_lease_wait
             adopt_clock_of_shorter_log follow_wall_clock ignore_boot_id keep_stored_clock

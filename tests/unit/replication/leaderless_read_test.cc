@@ -245,7 +245,7 @@ TEST_F(LeaderlessReadTest, PendingEpochOfAnotherLeaderEndsTheGrant) {
   EXPECT_EQ(ReadWithoutLeader(1, "k"), "unavailable");
 }
 
-TEST_F(LeaderlessReadTest, LeaderReplacesBothFollowersOnlyAfterTheirReadsHaveEnded) {
+TEST_F(LeaderlessReadTest, LeaderReplacesNoPairOfFollowersThatCanRead) {
   SetTarget({0, 3, 4});
   RunFor(seconds(1));
   for (const NodeId follower : {1, 2}) {
@@ -255,11 +255,17 @@ TEST_F(LeaderlessReadTest, LeaderReplacesBothFollowersOnlyAfterTheirReadsHaveEnd
   SuspectLeaderAt(1);
   ASSERT_EQ(ReadWithoutLeader(1, "k"), "v1");
   Propose({0, 3, 4});
-  for (int count = 0; count < 1000 && !Activate(); ++count) {
-    RunFor(milliseconds(5));
-    ReadWithoutLeader(1, "k");
-  }
-  ASSERT_EQ(Write(0, "k", "v2"), KeyStatus::kOk);
+  // The followers' clocks may have stopped, so no time ends their reads.
+  RunFor(10 * kLeaderlessWindow);
+  EXPECT_FALSE(Activate());
+}
+
+TEST_F(LeaderlessReadTest, SessionEndsWithItsWindow) {
+  Isolate(0);
+  SuspectLeaderAt(1);
+  ASSERT_EQ(ReadWithoutLeader(1, "k"), "v1");
+  RunFor(kLeaderlessWindow);
+  SuspectLeaderAt(1);
   EXPECT_EQ(ReadWithoutLeader(1, "k"), "unavailable");
 }
 

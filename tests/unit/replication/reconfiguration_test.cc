@@ -307,9 +307,34 @@ TEST_F(ReconfigurationTest, SurvivorOfTwoVotersSealsAlone) {
   EXPECT_EQ(Read(1, "k"), "v2");
 }
 
-TEST_F(ReconfigurationTest, LeaderThatOutlivesBothFollowersSealsAlone) {
+TEST_F(ReconfigurationTest, LeaderThatOutlivesBothFollowersAwaitsOneOfThem) {
   for (const NodeId node : {1, 2}) Isolate(node);
-  ASSERT_TRUE(Reconfigure({0, 3}, kLeaderlessWindow + seconds(1)));
+  ASSERT_FALSE(Reconfigure({0, 3}, seconds(20)));
+  Heal();
+  Isolate(1);
+  RunFor(seconds(1));
+  ASSERT_TRUE(Activate());
+  EXPECT_EQ(Read(0, "k"), "v1");
+  EXPECT_EQ(Write(0, "k", "v2"), KeyStatus::kOk);
+}
+
+TEST_F(ReconfigurationTest, LeaderThatOutlivesBothFollowersAwaitsTheRestartsOfBoth) {
+  Isolate(2);
+  Restart(1);
+  ASSERT_FALSE(Reconfigure({0, 1}, seconds(20)));
+  Restart(2, FakeDisk{});
+  Heal();
+  RunFor(seconds(1));
+  ASSERT_TRUE(Activate());
+  EXPECT_EQ(Read(0, "k"), "v1");
+}
+
+TEST_F(ReconfigurationTest, ForcedRecoveryReplacesBothFollowersWithoutALoss) {
+  for (const NodeId node : {1, 2}) Isolate(node);
+  SetTarget({0, 3, 4});
+  ForceRecovery({0, 3}, {0});
+  RunFor(seconds(1));
+  ASSERT_TRUE(Activate());
   EXPECT_EQ(Read(0, "k"), "v1");
   EXPECT_EQ(Write(0, "k", "v2"), KeyStatus::kOk);
 }
