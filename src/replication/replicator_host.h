@@ -19,8 +19,9 @@ class ReplicatorHost {
   virtual Instant GetTime() const = 0;
   // See UnixTimeEstimator.
   virtual uint64_t GetUnixTimeMs() const = 0;
-  // Returns whether one of `voters` has sent its monotonic time since `arrival_time`, which shows
-  // an earlier pause. Otherwise asks them, and calls Replicator::OnClockConfirmed() for each reply.
+  // Returns whether one of `voters` has sent its monotonic time since `arrival_time`, and any
+  // earlier pause is decided. Otherwise asks them, and calls Replicator::OnClockConfirmed() for
+  // each reply.
   virtual bool ConfirmClock(std::span<const NodeId> /*voters*/, Instant /*arrival_time*/) {
     return true;
   }

@@ -41,6 +41,9 @@ it does not list a removed node, a host name or a load balancer either, so that 
 The table does decide how long to wait. If it lacks a silent seed, and at most half of the seeds have answered, the client waits for up to 2 s, or a quarter of its timeout. A right seed that is slower than 200 ms
 then still exposes the outdated one. With a single seed, the client's address and password are the same whether the cluster there was replaced on purpose or not.
 
+A second reading found no gap for one or two seeds. With three or more, a client could refuse if only one answers and its table lists none of the others, since two silent seeds are no single fault.
+But that is also what a correct client sees once two of its seeds have been removed from the cluster, and 0.4.0 promises that it starts. A file of known clusters on the client's machine has the same two runs as a single seed, and is empty in a new container.
+
 ## Cost
 
 The handshake is longer by the ID, and with a node of 0.2.0 by a second connection. A client with a silent seed starts 200 ms later, or 2 s later in the case above. A client of a replaced cluster has

@@ -21,9 +21,16 @@ Evidence that was examined:
 - **The uptime of the new boot** has passed since the last checkpoint only if the disk stayed in its machine. A volume that moves to a machine with a month of uptime would lose a month.
 - **Nodes outside the slot** that kept running could measure the downtime, if each checkpoint named their boots and monotonic times. That would narrow the first case in clusters of over three nodes. It needs a new log frame and a vote, and was not built.
 
-**A leader pauses, and accepts a put with an expiry time before it learns of the pause.** The put may have been computed before or after the pause, so the slot's one clock cannot count it, and the other keys are late.
-A round trip before each such put does not help: its reply can be queued before the pause too. This case is not impossible. The leader could write that put again with a later expiry time, as after a reboot, but in a serving slot. That was not built.
-A pause of over 0.6 s ends in a failover, which loses no time, unless etcd or another voter is down.
+A paused leader that accepts an expiring put [no longer delays the other keys](put-hides-a-pause-of-its-leader.md), except in two races.
+
+**A second reading,** by a model developer who had not written the proofs:
+
+| Case | Verdict |
+|---|---|
+| All machines reboot | It holds for three nodes, and whenever the whole cluster reboots. In a larger cluster, the three replicas of one slot must reboot together while others run; the unbuilt log frame above would cover that. |
+| All replicas pause | It holds. A client's or etcd's clock is one more clock that may have jumped. |
+| Two of three pause | It is a choice, not a proof: the guarantees assume that no monotonic clock runs fast, which excludes the second run. But one such machine would then delete keys in every slot, which cannot be undone, and a late key is the smaller harm. Among more nodes, the peers already outvote the two. |
+| A put only in a rebooted leader's log | It holds. The new wait for a voter's clock does not help, since the voter keeps no record of it. |
 
 Tests: `test_time_to_live_counts_a_pause_of_all_replicas`. `SlotTimeTest.RebootOfAllMachinesContinuesFromTheLastCheckpoint` expects the delay of a reboot.
 
@@ -38,22 +45,20 @@ All readings are equal, and RESP carries no clock of the client. In the second r
 
 The records of 0.2.0 and 0.3.0 hold only Unix times, so the same two runs apply to their first start.
 
+**A second reading.** The proof holds for RESP and for the upgrade. A native client has a wall clock of its own, so its two runs have two wrong clocks each: two nodes, or the third and the client.
+Taking the later of the two conversions would keep its keys in the first run. But the clock of a client that is a day behind would then keep them a day too long, in a cluster without any fault. It was not built.
+
 Test: `test_unix_expiry_time_survives_two_wrong_wall_clocks`.
 
 ## Joint pause
 
-**Both followers and the client.** In the first run their clocks stop for 5 s, the leader replaces both followers and overwrites the key, and the three then hear only each other. In the second there is no pause, and the leader has just crashed.
-The client and the followers see the same. In the second run they must answer, because gets do not wait for a failover. So no fix keeps both that promise and the recovery of a slot that has lost both followers.
-
-| Fix | Price |
-|---|---|
-| `read_mode = "confirm"` as the default | Every get waits for every failover, and takes one more round trip. |
-| A leader never replaces both followers without an answer of one | Their loss needs `force-recover`, as that of a leader and a follower does. A host with eight witnesses would still give a stale get. Not built. |
-
-The likely cause is two replicas of one slot on one host, which also defeats durability. A `rack` per host prevents that.
+**Both followers and the client** are [fixed](leader-replaces-paused-followers.md). A pause of any two of a slot's three voters now stops its commits, so a witness among them is sufficient.
 
 **`lease` mode.** A leader whose clocks stop sees exactly what it sees without a pause, and a lease read sends no message. The default selects this mode only without a hypervisor, where nothing stops `CLOCK_BOOTTIME`.
+A second reading found one gap: a hypervisor can be configured to hide itself from its guests, which then select `lease`.
+
+**An outdated routing table** (reasoned, not run). A client may count a node as a witness that has just lost its vote. If that node, the leader and the client then pause, the remaining voter takes over alone.
 
 **Pauses in quick succession** are [narrowed](earlier-witness-pause-hides-joint-pause.md).
 
-Tests: `test_client_that_pauses_with_both_followers_reads_no_stale_value` and `test_paused_leader_returns_no_stale_value_in_lease_mode`.
+Test: `test_paused_leader_returns_no_stale_value_in_lease_mode`.

@@ -21,6 +21,8 @@ constexpr Duration kClockResolution = 20ms;
 constexpr Duration kMinTickGap = 500ms;
 // A client detects a longer pause by itself, and one peer's clock may only have jumped.
 constexpr Duration kMaxSummedPause = 1s;
+// Every live peer answers a heartbeat within this time.
+constexpr Duration kPauseConfirmationTimeout = 250ms;
 
 bool ExceedsByMoreThanDrift(Duration interval, Duration other_interval) {
   return SubtractDriftMargin(interval / 10) * 10 > other_interval + kClockResolution;
@@ -101,6 +103,12 @@ std::optional<ClockSample> PeerClocks::FindSample(Member peer, Instant peer_time
 bool PeerClocks::HasSampleAfter(NodeId node, Instant time) const {
   const PeerState state = peers_[node].Load();
   return state.incarnation != 0 && state.sample.request_time > time;
+}
+
+bool PeerClocks::IsPauseUnconfirmed(Instant time, Instant now) const {
+  const Pause pause = suspected_pause_.Load();
+  return now < std::min(time, pause.end_time) + kPauseConfirmationTimeout &&
+         pause.duration > pauses_.GetMaxPauseAfter(pause.start_time) + kClockResolution;
 }
 
 void PeerClocks::ConfirmPause(const Pause& pause) {

@@ -43,6 +43,9 @@ class PeerClocks {
   std::optional<ClockSample> FindSample(Member peer, Instant peer_time = Instant::max()) const;
   // Returns whether `node` has answered a request that was sent after `time`.
   bool HasSampleAfter(NodeId node, Instant time) const;
+  // Returns whether one peer has shown a pause that the others may still confirm, and that can have
+  // preceded `time`. That ends at most one round of heartbeats after `time`.
+  bool IsPauseUnconfirmed(Instant time, Instant now) const;
   size_t GetLivePeerCount() const { return live_peer_count_.load(); }
   const PauseLog& GetPauses() const { return pauses_; }
   // Returns the latest pause that any one peer has shown, or one without a duration.

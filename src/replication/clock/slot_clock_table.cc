@@ -50,6 +50,15 @@ void SlotClockTable::AnchorClock(SlotId slot, Sequence sequence, SlotTimeStamp s
   StoreAnchor(slot, sequence, {stamp, {}, 0, 0});
 }
 
+void SlotClockTable::AnchorClockAtArrival(SlotId slot, Sequence sequence, SlotTimeStamp stamp,
+                                          Instant arrival_time) {
+  // `stamp` may include any recorded pause, which must not count again.
+  const Instant time = std::min(
+      stamp.monotonic_time, std::max({arrival_time, slots_[slot].anchor.Load().stamp.monotonic_time,
+                                      peers_.GetPauses().SumPausesAfter(Instant::min()).end_time}));
+  AnchorClock(slot, sequence, {stamp.slot_time - (stamp.monotonic_time - time), time});
+}
+
 void SlotClockTable::AnchorClock(SlotId slot, Sequence sequence, SlotTimeStamp stamp, Member sender,
                                  Instant now) {
   if (SLOTKV_PLANTED_BUG("slot_time_never_decreases")) {

@@ -1,8 +1,8 @@
 // The clock of each slot at this node (journal/decisions/clocks/slot-time.md).
 //
 // Invariant: for each put in the replica's log, the clock has advanced by no more than the real
-// time since the leader computed the put's expiry time. A key therefore lives at least its time to
-// live, whichever replica leads. Three rules keep the invariant:
+// time since the leader received the put, counted from its expiry time less its time to live. A
+// key therefore lives at least that long, whichever replica leads. Three rules keep the invariant:
 // - Each entry with an expiry time comes with a stamp that its sender read after it had the entry.
 //   The receiver *anchors* its clock at that stamp, even backwards: the sender may have been
 //   paused.
@@ -38,6 +38,10 @@ class SlotClockTable {
 
   // Sets the clock to `stamp`, a reading on this node that covers the log through `sequence`.
   void AnchorClock(SlotId slot, Sequence sequence, SlotTimeStamp stamp);
+  // The same for a `stamp` from ReadClock(). A pause that it lacks still counts, if that began
+  // after `arrival_time` and after the previous anchor.
+  void AnchorClockAtArrival(SlotId slot, Sequence sequence, SlotTimeStamp stamp,
+                            Instant arrival_time);
   // The same for a `stamp` from `sender`. Requires: `now` was read after its arrival.
   void AnchorClock(SlotId slot, Sequence sequence, SlotTimeStamp stamp, Member sender, Instant now);
   // Returns whether a replica whose log ends at `other_last` has every stamped entry of this one,

@@ -160,8 +160,9 @@ void SlotClockUpdater::AdvanceClock(const Replica& replica, Duration lead) {
   core_.clocks.AnchorClock(replica.slot, replica.GetLogState().last.sequence, stamp);
 }
 
-void SlotClockUpdater::StampOwnEntry(const Replica& replica, Sequence sequence, Instant now) {
-  core_.clocks.AnchorClock(replica.slot, sequence, core_.clocks.ReadClock(replica.slot, now));
+void SlotClockUpdater::StampOwnEntry(const Replica& replica, Sequence sequence) {
+  // Only a new expiry time needs a later anchor, which would exclude a pause that is not known yet.
+  core_.clocks.AnchorClock(replica.slot, sequence, core_.clocks.ReadClock(replica.slot, Instant()));
   StoreClock(replica);
 }
 

@@ -39,7 +39,7 @@ class SlotClockUpdater {
 
   // Each of these two precedes the change of the log that it describes. Only entries with
   // LogEntry::NeedsTimeStamp() need a call.
-  void StampOwnEntry(const Replica& replica, Sequence sequence, Instant now);
+  void StampOwnEntry(const Replica& replica, Sequence sequence);
   // If `replaces_log`, the change discards entries, and StoreClock() must follow it.
   void AcceptStamp(const Replica& replica, Sequence sequence, SlotTimeStamp stamp, Member sender,
                    bool replaces_log);

@@ -37,9 +37,15 @@ bool ConfirmationExchange::HandleMessage(const io::PeerSender& sender, std::stri
   // This node's newest map may have replaced the sender's process.
   const Reply reply{sender.member, Instant(Duration(confirmation.request_time_ns)),
                     std::max({header.epoch, sender.member.incarnation, published_version_.load()})};
-  leases_.GetPeerClocks().DetectPause(sender.member, Instant(Duration(confirmation.reply_time_ns)),
-                                      host_.GetTime());
-  clock_confirmed_times_[sender.member.node] = reply.request_time;
+  PeerClocks& clocks = leases_.GetPeerClocks();
+  const ClockSample sample{reply.request_time, Instant(Duration(confirmation.reply_time_ns)),
+                           host_.GetTime()};
+  // A sample is written to shared memory, which the confirmations of reads avoid.
+  if (clocks.HasSampleAfter(sender.member.node, max_unconfirmed_time_)) {
+    clocks.DetectPause(sender.member, sample.peer_time, sample.reply_time);
+  } else {
+    clocks.RecordSample(sender.member, sample);
+  }
   if (!DeliverReply(reply)) {
     SLOTKV_PROBE("replication.confirmation_awaits_map");
     deferred_replies_.emplace(sender.member.node, reply);
@@ -60,13 +66,14 @@ void ConfirmationExchange::SendConfirmationRequest(NodeId node, Instant now) {
   host_.GetLink({node, peer_core}).Send(AsBytes(request), {});
 }
 
-bool ConfirmationExchange::IsClockConfirmed(std::span<const NodeId> voters,
-                                            Instant arrival_time) const {
-  return std::ranges::any_of(voters, [&](NodeId node) {
-    const auto entry = clock_confirmed_times_.find(node);
-    return (entry != clock_confirmed_times_.end() && entry->second > arrival_time) ||
-           leases_.GetPeerClocks().HasSampleAfter(node, arrival_time);
-  });
+bool ConfirmationExchange::IsClockConfirmed(std::span<const NodeId> voters, Instant arrival_time) {
+  const PeerClocks& clocks = leases_.GetPeerClocks();
+  const auto has_sample = [&](NodeId node) { return clocks.HasSampleAfter(node, arrival_time); };
+  if (std::ranges::any_of(voters, has_sample)) {
+    return !clocks.IsPauseUnconfirmed(arrival_time, host_.GetTime());
+  }
+  max_unconfirmed_time_ = std::max(max_unconfirmed_time_, arrival_time);
+  return false;
 }
 
 bool ConfirmationExchange::DeliverReply(const Reply& reply) {

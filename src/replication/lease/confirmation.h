@@ -49,7 +49,7 @@ class ConfirmationExchange final : public ConfirmationChannel {
   // Returns false if `message` is neither a confirmation request nor its reply.
   bool HandleMessage(const io::PeerSender& sender, std::string_view message);
   // See ReplicatorHost::ConfirmClock().
-  bool IsClockConfirmed(std::span<const NodeId> voters, Instant arrival_time) const;
+  bool IsClockConfirmed(std::span<const NodeId> voters, Instant arrival_time);
 
   void SetConfirmationHandler(Handler handler) override { handler_ = std::move(handler); }
   void SendConfirmationRequest(NodeId node, Instant now) override;
@@ -74,7 +74,7 @@ class ConfirmationExchange final : public ConfirmationChannel {
   MapVersion applied_version_ = 0;
   // Only the first of each node is kept, so that a series of map versions cannot starve reads.
   std::map<NodeId, Reply> deferred_replies_;
-  std::map<NodeId, Instant> clock_confirmed_times_;  // The request time of each node's last one.
+  Instant max_unconfirmed_time_ = Instant::min();  // For which IsClockConfirmed() lacked a sample.
 };
 
 }  // namespace slotkv::replication

@@ -76,7 +76,7 @@ LogPosition LogSender::AppendAndSend(Replica& replica, protocol::LogEntry entry,
   entry.position = {replica.GetEpoch(), sequence};
   entry.is_delayable = core_.window.IsFlushing();
   core_.origins.RecordEntry(replica, entry);
-  if (entry.NeedsTimeStamp()) clock_updater_.StampOwnEntry(replica, sequence, now);
+  if (entry.NeedsTimeStamp()) clock_updater_.StampOwnEntry(replica, sequence);
   replica.partition.Append(replica.slot, entry, reservation);
   if (replica.IsCompact() || (replica.IsServing() && replica.GetLeadership()->GetVoterCount() ==
                                                          protocol::kReplicaCount)) {

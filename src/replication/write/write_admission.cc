@@ -57,6 +57,10 @@ void AwaitCommit(Replica& replica, WriteOperation& operation, Instant now) {
   WriteOutcomes::AwaitCommit(replica, operation);
 }
 
+Instant GetArrivalTime(const WriteOperation& operation) {
+  return operation.deadline - kHoldTimeout;
+}
+
 bool IsRefusal(storage::Admission admission) {
   return admission == storage::Admission::kDiskFull || admission == storage::Admission::kIndexFull;
 }
@@ -73,6 +77,10 @@ void WriteAdmission::QueueWrite(WriteOperation& operation, Instant now) {
   }
   // Nothing checks the timestamp of a write without deduplication, so it must not be stored.
   if (operation.request.nonce == 0) operation.request = {};
+  // The reply then arrives during the commit window.
+  if (operation.is_delayable && protocol::HasExpiryTime(operation.mutations)) {
+    ConfirmClock(operation, read_gate_.GetRoute(operation.slot));
+  }
   block_.AddWrite(operation);
 }
 
@@ -350,8 +358,12 @@ WriteDecision WriteAdmission::HoldForClock(SlotId slot) {
 
 bool WriteAdmission::ConfirmClock(const WriteOperation& operation, SlotRoute route) const {
   return read_gate_.GetMode() == ReadMode::kLease ||
-         (route.HasSupporters() &&
-          core_.host.ConfirmClock(route.nodes, operation.deadline - kHoldTimeout));
+         (route.HasSupporters() && core_.host.ConfirmClock(route.nodes, GetArrivalTime(operation)));
+}
+
+bool WriteAdmission::SetsExpiryTime(const WriteOperation& operation) const {
+  if (!operation.update.IsSet()) return protocol::HasExpiryTime(operation.mutations);
+  return tables_->GetDefinition(*GetPlainPutKey(operation)).time_to_live_ms != 0;
 }
 
 void WriteAdmission::AssignExpiryTime(const Replica& replica, WriteOperation& operation,
@@ -369,16 +381,20 @@ void WriteAdmission::AssignExpiryTime(const Replica& replica, WriteOperation& op
 
 void WriteAdmission::AnchorExpiryStamp(const Replica& replica,
                                        const WriteOperation& operation) const {
-  if (!operation.expiry_stamp.IsSet() || SLOTKV_PLANTED_BUG("stamp_with_later_reading")) return;
-  core_.clocks.AnchorClock(replica.slot, replica.GetLogState().last.sequence,
-                           operation.expiry_stamp);
+  if (!operation.expiry_stamp.IsSet()) return;
+  const SlotTimeStamp stamp = SLOTKV_PLANTED_BUG("stamp_with_later_reading")
+                                  ? core_.ReadSlotClock(replica.slot)
+                                  : operation.expiry_stamp;
+  // A Unix time was converted by the wall clock, which may have counted a pause since the arrival.
+  const bool is_relative = operation.time_to_live_ms != 0 || operation.update.IsSet();
+  core_.clocks.AnchorClockAtArrival(replica.slot, replica.GetLogState().last.sequence, stamp,
+                                    is_relative ? GetArrivalTime(operation) : Instant::max());
 }
 
 WriteDecision WriteAdmission::DecideOperator(Replica& replica, WriteOperation& operation,
                                              SlotRoute route, Instant now) {
   using Verdict = WriteEvaluator::Verdict;
-  if (operation.update.IsSet() &&
-      tables_->GetDefinition(*GetPlainPutKey(operation)).time_to_live_ms != 0) {
+  if (operation.update.IsSet() && SetsExpiryTime(operation)) {
     operation.expiry_stamp = clock_updater_.PrepareClock(replica, now);
   }
   const auto [verdict, status, mutations] = evaluator_.Evaluate(
@@ -465,6 +481,12 @@ WriteDecision WriteAdmission::DecideWrite(Replica* replica, WriteOperation& oper
   }
   if (operation.resp_origin == nullptr && resend_guard_.IsKeyProbed(operation)) {
     return HoldAndPoll(*replica);
+  }
+  // The write may have been sent during a pause. If the clock lacked that pause now, it could never
+  // count it, and the slot's other keys would be late.
+  if (SetsExpiryTime(operation) && core_.clocks.ReadClock(operation.slot, now).IsSet() &&
+      !ConfirmClock(operation, route)) {
+    return HoldForClock(operation.slot);
   }
   if (protocol::HasExpiryTime(operation.mutations)) AssignExpiryTime(*replica, operation, now);
   decision.mutations = operation.mutations;

@@ -94,6 +94,8 @@ class WriteAdmission {
   WriteDecision HoldForClock(SlotId slot);
   // Returns whether the clock is confirmed for `operation`, and otherwise requests that.
   bool ConfirmClock(const WriteOperation& operation, SlotRoute route) const;
+  // Requires: the catalog accepts `operation`.
+  bool SetsExpiryTime(const WriteOperation& operation) const;
   // Converts the time to live or the Unix time of `operation` to a slot time.
   void AssignExpiryTime(const Replica& replica, WriteOperation& operation, Instant now);
   // Call it before `operation` is appended. Another thread may have recorded an earlier pause since

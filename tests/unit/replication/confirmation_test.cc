@@ -32,7 +32,7 @@ struct TestCore final : ReplicatorHost, io::PeerLink {
   size_t GetBacklogBytes() const override { return 0; }
   bool IsResponsive() const override { return true; }
 
-  Instant GetTime() const override { return {}; }
+  Instant GetTime() const override { return now; }
   uint64_t GetUnixTimeMs() const override { return 0; }
   void SchedulePoll(Instant /*time*/) override {}
   io::PeerLink& GetLink(io::PeerEndpoint /*endpoint*/) override { return *this; }
@@ -44,6 +44,7 @@ struct TestCore final : ReplicatorHost, io::PeerLink {
   void SubmitReports(std::vector<protocol::SlotReport> /*reports*/) override {}
   void OnStorageFailure(const absl::Status& /*status*/) override {}
 
+  Instant now;
   std::atomic<MapVersion> published_version{0};
   LeaseTable leases{Instant{}};
   ConfirmationExchange exchange;
@@ -89,6 +90,45 @@ TEST_F(ConfirmationTest, ReplyCountsOnlyOnceEveryCoreHasAppliedItsMapVersion) {
   EXPECT_THAT(leader_.confirmed_times, IsEmpty());
   leader_.exchange.SetAppliedVersion(first_map.version);
   EXPECT_THAT(leader_.confirmed_times, ElementsAre(time_));
+}
+
+class ClockConfirmationTest : public ConfirmationTest {
+ protected:
+  // Confirms the clock of the leader, after it has stopped for `pause`.
+  bool ConfirmClock(Duration pause) {
+    arrival_time_ = leader_.now += seconds(1);
+    EXPECT_FALSE(IsConfirmed());
+    leader_.now += std::chrono::microseconds(1);
+    voter_.now += seconds(1) + pause;
+    DeliverRequest(leader_.now);
+    DeliverReply();
+    return IsConfirmed();
+  }
+  bool IsConfirmed() {
+    return leader_.exchange.IsClockConfirmed(std::array<NodeId, 1>{1}, arrival_time_);
+  }
+
+  void SetUp() override {
+    clocks_.SetLivePeers(std::array<NodeId, 2>{1, 2});
+    ASSERT_TRUE(ConfirmClock({}));
+    clocks_.RecordSample({2, 1}, {leader_.now, voter_.now, leader_.now});
+  }
+
+  PeerClocks& clocks_ = leader_.leases.GetPeerClocks();
+  Instant arrival_time_;
+};
+
+TEST_F(ClockConfirmationTest, PauseThatOneVoterShowsAwaitsTheOtherPeers) {
+  EXPECT_FALSE(ConfirmClock(seconds(20)));
+  clocks_.DetectPause({2, 1}, voter_.now, leader_.now);
+  EXPECT_TRUE(IsConfirmed());
+}
+
+TEST_F(ClockConfirmationTest, JumpOfOneVoterDelaysAWriteForOneRoundOfHeartbeats) {
+  EXPECT_FALSE(ConfirmClock(seconds(20)));
+  leader_.now += std::chrono::milliseconds(250);
+  EXPECT_TRUE(IsConfirmed());
+  EXPECT_TRUE(ConfirmClock({}));
 }
 
 TEST_F(ConfirmationTest, ReplyOfAReplacedProcessIsIgnored) {

@@ -64,7 +64,14 @@ class SlotTimeTest : public testing::Test, public ScriptedCluster {
     stamp.slot_time -= pause;
     GetSlotClocks(0).AnchorClock(kTestSlot, 1, stamp);
     SubmitPut(kHourMs);
-    RunFor(10ms);
+    RunFor(kScriptedClockDelay + 10ms);
+  }
+
+  // Node 1 shows that the clocks of node 0 have stopped for `pause`, after `start_time`.
+  void RevealPause(Instant start_time, Duration pause) {
+    GetPeerClocks(0).SetLivePeers(std::array<NodeId, 1>{1});
+    GetPeerClocks(0).RecordSample(GetMember(1), {start_time, start_time, start_time});
+    GetPeerClocks(0).DetectPause(GetMember(1), GetTime() + pause, GetTime());
   }
 
   void RestartVoters() {
@@ -101,7 +108,7 @@ TEST_F(SlotTimeTest, SlotWithoutExpiryTimesHasNoClock) {
   EXPECT_EQ(TakeMessageCounts()[MessageType::kStampEcho], 0);
 }
 
-TEST_F(SlotTimeTest, PutWithATimeToLiveIsAppendedAtOnce) {
+TEST_F(SlotTimeTest, FirstPutWithATimeToLiveIsAppendedAtOnce) {
   const Sequence sequence = GetPartition(0).GetDisk().log.last.sequence;
   EXPECT_EQ(GetExpiryTimeMs(SubmitPut(500)), kUnixTimeMs + 500);
   EXPECT_EQ(GetPartition(0).GetDisk().log.last.sequence, sequence + 1);
@@ -126,6 +133,44 @@ TEST_F(SlotTimeTest, ConditionOnAnExpiringKeyAwaitsTheClockOfAVoter) {
   EXPECT_EQ(write.status, std::nullopt);
   RunFor(10ms);
   EXPECT_EQ(write.status, KeyStatus::kOk);
+}
+
+TEST_F(SlotTimeTest, PutThatWasSentDuringAPauseDelaysNoOtherKey) {
+  for (const NodeId node : {0, 1}) SuspendHeartbeats(node);
+  WriteFirstExpiringKey();
+  const Instant pause_time = GetTime();
+  RunFor(1ms);
+  const ScriptedWrite& write = SubmitPut(500);
+  RunFor(kScriptedClockDelay / 2);
+  RevealPause(pause_time, 20s);
+  RunFor(kScriptedClockDelay);
+  ASSERT_EQ(write.status, KeyStatus::kOk);
+  for (const NodeId node : {0, 1, 2}) EXPECT_THAT(GetLagMs(node), IsBetween(-20'000, -19'995));
+  EXPECT_THAT(GetExpiryTimeMs(write) - kUnixTimeMs, IsBetween(20'520, 20'525));
+}
+
+class PauseAfterArrivalTest : public SlotTimeTest {
+ protected:
+  // The pause begins after the confirmation of a put's clock, and is detected after its append.
+  void PauseDuringPut(uint64_t time_to_live_ms) {
+    for (const NodeId node : {0, 1}) SuspendHeartbeats(node);
+    WriteFirstExpiringKey();
+    WithholdMessages([](NodeId, NodeId receiver, MessageType) { return receiver == 0; });
+    const Instant arrival_time = GetTime();
+    SubmitPut(time_to_live_ms, kUnixTimeMs + kHourMs);
+    RunFor(2 * kScriptedClockDelay);
+    RevealPause(arrival_time + 1ms, 20s);
+  }
+};
+
+TEST_F(PauseAfterArrivalTest, CountsTowardsATimeToLive) {
+  PauseDuringPut(500);
+  EXPECT_THAT(GetLagMs(0), IsBetween(-20'000, -19'995));
+}
+
+TEST_F(PauseAfterArrivalTest, DoesNotCountAfterTheConversionOfAUnixTime) {
+  PauseDuringPut(0);
+  EXPECT_THAT(GetLagMs(0), IsBetween(0, 5));
 }
 
 // Its hook runs between the computation of an expiry time and the append, as another thread can.
@@ -166,8 +211,9 @@ TEST_F(SlotTimeTest, PauseThatIsDetectedDuringAWriteDoesNotShortenItsTimeToLive)
 TEST_F(SlotTimeTest, StepOfAllWallClocksChangesOnlyTheConversionOfUnixTimes) {
   WriteFirstExpiringKey();
   SetAllUnixTimes(kUnixTimeMs + 2 * kHourMs);
-  EXPECT_EQ(GetExpiryTimeMs(SubmitPut(500)), kUnixTimeMs + 510);
-  RunFor(10ms);
+  const ScriptedWrite& write = SubmitPut(500);
+  RunFor(kScriptedClockDelay + 1ms);
+  EXPECT_EQ(GetExpiryTimeMs(write), kUnixTimeMs + 510 + kScriptedClockDelay / 1ms);
   GetPartition(0).SetThrottled(true);
   const ScriptedWrite& held_write = SubmitPut(0, kUnixTimeMs + 3 * kHourMs);
   RunFor(10ms);

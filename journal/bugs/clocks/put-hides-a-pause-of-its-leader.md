@@ -1,0 +1,26 @@
+# An expiring put made its slot lose a pause of the leader
+
+**Found by** the author of [slot time](../../decisions/clocks/slot-time.md).
+
+**How it showed.** A leader's clocks stopped for 3 s without a failover. Each slot that had a `SET EX` queued meanwhile kept all of its keys 3 s too long.
+
+**Cause.** The leader computed the expiry time before it knew of the pause. Counting the pause afterwards would have shortened that key's life, so the slot's clock never counted it.
+
+**The wrong argument.** A round trip before each put seemed useless, since its reply can be queued before the pause too. But then the put had arrived before the pause, and a time to live counts from the request. That pause may count against it.
+
+**Fix.**
+
+1. A write that sets an expiry time awaits a voter's clock from after its arrival, as a condition on an expiring key already did. A slot without a clock has nothing to lose, and does not wait.
+2. If that voter shows a pause, the write waits up to 250 ms until most peers have confirmed it. Conditions did not wait for that either.
+3. The clock is anchored at the write's arrival, so a pause that begins later still counts. Entries without a new expiry time no longer move the anchor.
+
+Writing each such put again with a later time was the alternative. It was rejected on paper: the puts that had preceded the pause would be late instead, and change streams would show them twice.
+
+**What remains** (reasoned, not run). Both cases need a pause that begins within the round trip of a write.
+
+- A Unix time is converted by the wall clock, which may have counted the pause. Its write is anchored at the conversion, and its slot loses the pause.
+- The followers get a stamp that lacks the pause. The slot's next expiring write or change of leader corrects them, but a crash of the leader before that loses the pause.
+
+**Cost.** Except in `lease` mode, such a write takes one more round trip. A delayable one requests it when it is queued, so that the commit window hides it.
+
+**Tests.** `test_writes_during_a_pause_of_the_leader_delay_no_other_key`, `PutThatWasSentDuringAPauseDelaysNoOtherKey`, `PauseAfterArrivalTest` and `ClockConfirmationTest`.
