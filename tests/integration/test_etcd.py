@@ -77,25 +77,41 @@ def test_dead_member_is_reported(cluster):
     wait_for_warning(cluster, f"etcd does not answer at {address};")
 
 
+def restart_with_tls(cluster, authority, client, members):
+    """Gives each etcd member the certificate at its index in `members`. Returns their addresses."""
+    addresses = [member["address"] for member in cluster.get_local_status()["etcd"]]
+    commands = [get_command_line(cluster, index) for index in range(ETCD_INDEX + len(members))]
+    cluster.kill_processes(*range(len(commands)))
+    for address, member, command in zip(addresses, members, commands[ETCD_INDEX:], strict=True):
+        cluster.programs.start_process(
+            *(argument.replace(f"http://{address}", f"https://{address}") for argument in command),
+            *format_flags(cert_file=member.path, key_file=member.key_path, logger="zap",
+                          log_level="error"))
+    for node, command in enumerate(commands[:ETCD_INDEX]):
+        cluster.start_server(node, [*command, *format_flags(
+            etcd_ca_file=authority.path, etcd_certificate_file=client.path,
+            etcd_key_file=client.key_path)])
+    return addresses
+
+
 @pytest.mark.parametrize("expiring_side", ["client", "member"])
 def test_expiring_certificate_is_reported(cluster, tmp_path, expiring_side):
     cluster.create(cores=1)
     authority = CertificateAuthority(tmp_path / "authority")
     client, member = (authority.issue_certificate(side, days=13 if side == expiring_side else 15)
                       for side in ("client", "member"))
-    address = get_etcd_address(cluster)
-    command = [argument.replace(f"http://{address}", f"https://{address}")
-               for argument in get_command_line(cluster, ETCD_INDEX)]
-    node_commands = [get_command_line(cluster, node) for node in range(3)]
-    cluster.kill_processes(0, 1, 2, ETCD_INDEX)
-    cluster.programs.start_process(*command, *format_flags(
-        cert_file=member.path, key_file=member.key_path, logger="zap", log_level="error"))
-    for node, node_command in enumerate(node_commands):
-        cluster.start_server(node, [*node_command, *format_flags(
-            etcd_ca_file=authority.path, etcd_certificate_file=client.path,
-            etcd_key_file=client.key_path)])
+    [address] = restart_with_tls(cluster, authority, client, [member])
     owner = client.path if expiring_side == "client" else address
     wait_for_warning(cluster, f"the etcd certificate of {owner} expires within 14 days")
+
+
+def test_member_with_an_untrusted_certificate_is_reported(cluster, tmp_path):
+    cluster.create(cores=1, etcd_members=3)
+    authority = CertificateAuthority(tmp_path / "authority")
+    client, member = (authority.issue_certificate(side, days=15) for side in ("client", "member"))
+    untrusted_member = CertificateAuthority(tmp_path / "other").issue_certificate("member", days=15)
+    addresses = restart_with_tls(cluster, authority, client, [member, member, untrusted_member])
+    wait_for_warning(cluster, f"etcd does not answer at {addresses[2]};")
 
 
 def test_start_and_failover_with_slow_etcd(cluster, proxy):

@@ -5,8 +5,10 @@
 
 #include <algorithm>
 #include <array>
+#include <future>
 #include <list>
 #include <nlohmann/json.hpp>
+#include <stop_token>
 
 #include "base/check.h"
 #include "base/secrets.h"
@@ -73,6 +75,7 @@ class EtcdClient {
 
   bool IsIdle() const { return calls_.empty(); }
   const std::vector<std::string>& GetEndpoints() const { return endpoints_; }
+  const EtcdAccess& GetAccess() const { return access_; }
 
   void StartCall(const char* path, std::string request, ResponseCallback on_done, Instant now) {
     Call& call = calls_.emplace_back(Call{.path = path,
@@ -82,25 +85,31 @@ class EtcdClient {
     StartTransfer(call, now);
   }
 
-  // Adds the failed endpoints and the certificates to `topology`. Affects no other call.
-  void ProbeEndpoints(EtcdTopology topology, Callback<void(absl::StatusOr<EtcdTopology>)> on_done,
-                      Instant now) {
+  // Returns `topology` with the failed endpoints and the certificates. It blocks until each
+  // endpoint has answered or timed out, or until `stop` is requested. Requires: IsIdle().
+  EtcdTopology ProbeEndpoints(EtcdTopology topology, const std::stop_token& stop) {
     if (!access_.certificate_file.empty()) {
-      // The file is its own list of CAs, since parsing a bundle takes tens of milliseconds.
+      // The file is its own list of CAs, since this context verifies nothing.
       const auto context = tls::Context::Create(
           tls::Side::kClient,
           {access_.certificate_file, access_.certificate_file, access_.key_file});
       if (context.ok())
         topology.certificate_expiry_times[access_.certificate_file] = (*context)->GetExpiryTime();
     }
-    const auto probe =
-        std::make_shared<Probe>(Probe{std::move(topology), endpoints_.size(), std::move(on_done)});
+    // One at a time, since each connection holds its own copy of the CAs.
     for (size_t index = 0; index < endpoints_.size(); ++index) {
-      StartTransfer(
-          calls_.emplace_back(Call{
-              .path = kMemberListPath, .request = "{}", .endpoint_index = index, .probe = probe}),
-          now);
+      StartTransfer(calls_.emplace_back(Call{.path = kMemberListPath,
+                                             .request = "{}",
+                                             .endpoint_index = index,
+                                             .probe = &topology}),
+                    std::chrono::steady_clock::now());
+      while (!IsIdle()) {
+        if (stop.stop_requested()) return topology;
+        WaitForInput();
+        Poll(std::chrono::steady_clock::now());
+      }
     }
+    return topology;
   }
 
   // Transfers what it can without blocking, and completes the calls that ended or timed out.
@@ -125,18 +134,12 @@ class EtcdClient {
  private:
   enum class Stage : uint8_t { kFirstAttempt, kAuthentication, kSecondAttempt };
 
-  struct Probe {
-    EtcdTopology topology;
-    size_t pending_count = 0;
-    Callback<void(absl::StatusOr<EtcdTopology>)> on_done;
-  };
-
   struct Call {
     const char* path = nullptr;
     std::string request;
     size_t endpoint_index = 0;
-    ResponseCallback on_done;      // Null once the call has timed out.
-    std::shared_ptr<Probe> probe;  // Replaces `on_done` in a call of ProbeEndpoints().
+    ResponseCallback on_done;       // Null once the call has timed out.
+    EtcdTopology* probe = nullptr;  // Replaces `on_done` in a call of ProbeEndpoints().
     Stage stage = Stage::kFirstAttempt;
     std::string credentials;  // The request of kAuthentication.
 
@@ -190,13 +193,6 @@ class EtcdClient {
     }
     curl_easy_setopt(handle, CURLOPT_SSL_SESSIONID_CACHE, call.probe ? 0L : 1L);
     if (access_.RequiresTls()) ConfigureTls(handle);
-    if (call.probe) {
-      // Each new connection would parse all CAs on the control loop. A probe sends no secret, and
-      // its result is only a warning.
-      curl_easy_setopt(handle, CURLOPT_SSL_VERIFYPEER, 0L);
-      curl_easy_setopt(handle, CURLOPT_CAINFO, nullptr);
-      curl_easy_setopt(handle, CURLOPT_CAPATH, nullptr);
-    }
     curl_multi_add_handle(multi_.get(), handle);
   }
 
@@ -214,18 +210,18 @@ class EtcdClient {
     curl_easy_setopt(handle, CURLOPT_CA_CACHE_TIMEOUT, 0L);
   }
 
-  // Returns whether the probe of one endpoint has ended. Any response shows a running member.
+  // Returns whether the probe of one endpoint has ended. Any response from a server with a valid
+  // certificate shows a running member.
   bool PollProbe(Call& call, Instant now) {
     if (!call.code && now - call.start_time < kProbeTimeout) return false;
     curl_multi_remove_handle(multi_.get(), call.handle.get());
-    EtcdTopology& topology = call.probe->topology;
+    EtcdTopology& topology = *call.probe;
     const std::string& endpoint = endpoints_[call.endpoint_index];
     if (call.code != CURLE_OK) {
       topology.failed_endpoints.push_back(endpoint);
     } else if (const std::optional<int64_t> time = FindCertificateExpiryTime(call.handle.get())) {
       topology.certificate_expiry_times[endpoint] = *time;
     }
-    if (--call.probe->pending_count == 0) call.probe->on_done(std::move(topology));
     return true;
   }
 
@@ -238,7 +234,7 @@ class EtcdClient {
     if (latency <= (call.on_done ? timeout_.GetTimeout() : kMaxEtcdTimeout)) return false;
     if (call.on_done) {
       CompleteCall(call, DescribeTransferError(call));
-      const auto is_late = [](const Call& other) { return !other.on_done && !other.probe; };
+      const auto is_late = [](const Call& other) { return !other.on_done; };
       if (std::ranges::count_if(calls_, is_late) <= kMaxLateTransferCount) return false;
     }
     curl_multi_remove_handle(multi_.get(), call.handle.get());
@@ -355,17 +351,36 @@ class EtcdStore final : public GatewayStore {
       : GatewayStore(std::move(endpoints), std::move(access), kMinEtcdTimeout),
         loop_(loop),
         timer_(loop.CreateTimer([this] { Poll(); })) {}
+  EtcdStore(const EtcdStore&) = delete;
+  EtcdStore& operator=(const EtcdStore&) = delete;
+  ~EtcdStore() override { stop_.request_stop(); }
 
   // The member list arrives within Poll(), which then continues for the probes.
   void ReadTopology(Callback<void(absl::StatusOr<EtcdTopology>)> on_done) override {
     GatewayStore::ReadTopology(
         [this, on_done = std::move(on_done)](absl::StatusOr<EtcdTopology> topology) mutable {
           if (!topology.ok()) return on_done(std::move(topology));
-          GetClient().ProbeEndpoints(*std::move(topology), std::move(on_done), loop_.GetTime());
+          probes_.push_back({StartProbe(*std::move(topology)), std::move(on_done)});
         });
   }
 
  private:
+  struct Probe {
+    std::future<EtcdTopology> result;
+    Callback<void(absl::StatusOr<EtcdTopology>)> on_done;
+  };
+
+  // It has a thread of its own, because each new connection parses all CAs. With a system's bundle,
+  // that would delay the heartbeats.
+  std::future<EtcdTopology> StartProbe(EtcdTopology topology) {
+    return std::async(
+        std::launch::async,
+        [endpoints = GetClient().GetEndpoints(), access = GetClient().GetAccess(),
+         topology = std::move(topology), stop = stop_.get_token()] {
+          return EtcdClient(endpoints, access, kProbeTimeout).ProbeEndpoints(topology, stop);
+        });
+  }
+
   void SendRequest(const char* path, std::string request, ResponseCallback on_done) override {
     last_start_time_ = loop_.GetTime();
     GetClient().StartCall(path, std::move(request), std::move(on_done), last_start_time_);
@@ -375,7 +390,11 @@ class EtcdStore final : public GatewayStore {
   void Poll() {
     const Instant now = loop_.GetTime();
     GetClient().Poll(now);
-    if (GetClient().IsIdle()) return;
+    while (!probes_.empty() && probes_.front().result.wait_for(0s) == std::future_status::ready) {
+      probes_.front().on_done(probes_.front().result.get());
+      probes_.pop_front();
+    }
+    if (GetClient().IsIdle() && probes_.empty()) return;
     timer_->StartIfInactive(
         std::clamp((now - last_start_time_) / 4, kMinPollInterval, kMaxPollInterval));
   }
@@ -383,6 +402,8 @@ class EtcdStore final : public GatewayStore {
   io::EventLoop& loop_;
   std::unique_ptr<io::Timer> timer_;
   Instant last_start_time_;
+  std::stop_source stop_;
+  std::list<Probe> probes_;
 };
 
 class BlockingEtcdStore final : public GatewayStore {

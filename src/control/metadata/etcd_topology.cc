@@ -71,8 +71,10 @@ std::string DescribeEndpointRisk(const std::vector<EtcdTopology::Voter>& voters,
 std::string DescribeMemberRisk(const EtcdTopology& topology, int64_t unix_time) {
   constexpr int64_t kWarningDayCount = 14;
   if (!topology.failed_endpoints.empty()) {
-    return fmt::format("etcd does not answer at {}; start or replace that member",
-                       fmt::join(topology.failed_endpoints, ", "));
+    return fmt::format(
+        "etcd does not answer at {}; start or replace that member, or check its "
+        "certificate",
+        fmt::join(topology.failed_endpoints, ", "));
   }
   for (const auto& [owner, expiry_time] : topology.certificate_expiry_times) {
     if (expiry_time - unix_time < kWarningDayCount * 24 * 3600) {

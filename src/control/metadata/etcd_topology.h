@@ -18,7 +18,7 @@ struct EtcdTopology {
   // Other addresses of the deployment, each HOST:PORT or a URL, such as the endpoints in use.
   std::vector<std::string> other_addresses;
   // Only the store of a node finds these two out.
-  std::vector<std::string> failed_endpoints;                // They do not answer.
+  std::vector<std::string> failed_endpoints;  // They do not answer, or are not trusted.
   std::map<std::string, int64_t> certificate_expiry_times;  // Unix seconds, by endpoint or file.
 };
 
