@@ -3,6 +3,7 @@
 import itertools
 
 from harness.fake_admin import serve_admin_requests
+from harness.programs import wait_until
 
 MOVE_COMMAND = ("slotkv", "cluster", "move-slots", "--slots=0-9", "--to=0", "--seed")
 
@@ -55,3 +56,35 @@ def test_every_node_names_the_new_leader_after_a_move(cluster):
             assert cluster.list_leaders(node)[:100] == [leader] * 100
     status = cluster.get_cluster_status()
     assert 0 < status["applied_version"] <= status["version"]
+
+
+def test_drain_beside_a_down_node_succeeds(cluster):
+    cluster.create(nodes=5, cores=1, server_option="repair-delay=5s")
+    cluster.kill_processes(1)
+    wait_until(lambda: cluster.get_cluster_status()["nodes"][1]["state"] == "down")
+    cluster.run_cli("cluster", "drain", "--node", 0)
+    node = cluster.get_cluster_status()["nodes"][0]
+    assert node["replicas"] == node["target_replicas"] == 0
+
+
+def test_drain_fails_if_its_only_receiver_dies(programs, cluster):
+    nodes = [{}, {"target_replicas": 0, "replicas": 0}, {}, {}]
+
+    def build_reply(node, request):
+        if request["command"] == "drain":
+            nodes[0].update(draining=True, target_replicas=0)
+            nodes[1].update(state="down", target_replicas=10, address=cluster.seed)
+            return {"version": 5, "replica_moves": 10, "leader_moves": 0,
+                    "planned_replicas": [[1, 10], [2, 10], [3, 10]]}
+        status = build_status(node, addresses)
+        for entry, changes in zip(status["nodes"], nodes, strict=True):
+            entry |= changes
+        status["slots"]["migrating"] = 10 if nodes[0] else 0
+        return status
+
+    with serve_admin_requests(len(nodes), build_reply) as addresses:
+        result = programs.run_command("slotkv", "cluster", "drain", "--node=0", "--timeout=90",
+                                      "--seed", addresses[0], expected_status=1,
+                                      timeout_seconds=120)
+    assert ("Node 0 is not drained and keeps 10 replicas. "
+            "Node 1 has 0 replicas instead of the planned 10.") in result.stderr

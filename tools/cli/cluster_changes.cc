@@ -8,6 +8,7 @@
 #include <set>
 #include <utility>
 
+#include "protocol/slot_map.h"
 #include "tools/cli/resp_connection.h"
 #include "tools/common/errors.h"
 
@@ -31,6 +32,7 @@ constexpr double kMaxUsualPeerCount = 8;
 struct ChangeFlags : ClusterFlags {
   bool is_detached = false;
   bool is_cancel = false;
+  bool is_drain = false;
   bool is_regroup = false;
   bool is_confirmed = false;
   bool accepts_empty_slots = false;
@@ -159,10 +161,10 @@ std::string DescribeRejoiningNode(const ClusterSession& session, const json& sta
   return "";
 }
 
-// Returns a sentence for each node that has not got its `planned_counts` of replicas, or that has
-// no room for `unplaced_counts` of them. `initial_status` is from before the plan.
+// Returns a sentence for each node that has not got its `planned_counts` of replicas.
+// `initial_status` is from before the plan.
 std::string DescribeShortfall(const json& initial_status, const json& status,
-                              ReplicaCounts planned_counts, ReplicaCounts unplaced_counts) {
+                              ReplicaCounts planned_counts) {
   const std::set<NodeId> failed_nodes = ListFailedNodes(initial_status, status);
   std::string text;
   for (const json& node : status.at("nodes")) {
@@ -178,12 +180,39 @@ std::string DescribeShortfall(const json& initial_status, const json& status,
     } else if (node.at("draining") && count > planned_counts[id]) {
       text += fmt::format("Node {} is not drained and keeps {} replicas. ", id, count);
     }
-    if (unplaced_counts[id] > 0) {
-      text += fmt::format("Node {} has no room for the missing replicas of {} slots. ", id,
-                          unplaced_counts[id]);
+  }
+  return text;
+}
+
+// The same for the drain of `drained_node`. Only that node and its receivers matter, and the repair
+// of a failed node may have changed the plan.
+std::string DescribeDrainShortfall(const json& initial_status, const json& status,
+                                   NodeId drained_node, ReplicaCounts planned_counts) {
+  for (const json& node : initial_status.at("nodes")) {
+    const NodeId id = node.at("id");
+    if (planned_counts[id] <= node.at("target_replicas")) planned_counts.erase(id);
+  }
+  std::string text;
+  for (const json& node : status.at("nodes")) {
+    const NodeId id = node.at("id");
+    const size_t count = node.at("replicas");
+    const size_t target_count = node.at("target_replicas");
+    if (id == drained_node && count + target_count > 0) {
+      text += fmt::format("Node {} is not drained and keeps {} replicas. ", id,
+                          std::max(count, target_count));
+    } else if (count < std::min(planned_counts[id], target_count)) {
+      text += fmt::format("Node {} has {} replicas instead of the planned {}. ", id, count,
+                          planned_counts[id]);
     }
   }
   return text;
+}
+
+// Returns whether a slot can have all of its replicas on nodes that are up and not draining.
+bool HasEnoughReceivers(const json& status) {
+  return std::ranges::count_if(status.at("nodes"), [](const json& node) {
+           return node.at("state") == "up" && node.at("draining") == false;
+         }) >= static_cast<ptrdiff_t>(protocol::kReplicaCount);
 }
 
 // Waits until each node that is up routes requests by map `version` or a later one. Nodes store and
@@ -235,7 +264,10 @@ std::string WaitForMoves(const ChangeFlags& flags, ClusterSession& session, cons
     }
     status["slots"]["migrating"] = migrating_count;
     std::string moves = DescribeMoves(status);
-    if (!moves.empty()) {
+    if (!moves.empty() && flags.is_drain && !HasEnoughReceivers(status)) {
+      // No repair can end this drain, so only the return of a node does.
+      if (std::chrono::steady_clock::now() >= rejoin_deadline) moves.clear();
+    } else if (!moves.empty()) {
       rejoin_deadline = GetDeadline(kRejoinTimeoutSeconds);
     } else if (!flags.is_cancel && std::chrono::steady_clock::now() < rejoin_deadline) {
       moves = DescribeRejoiningNode(session, status);
@@ -250,7 +282,14 @@ std::string WaitForMoves(const ChangeFlags& flags, ClusterSession& session, cons
   const ReplicaCounts planned_counts =
       flags.is_cancel ? ReplicaCounts() : plan.value("planned_replicas", ReplicaCounts());
   std::string shortfall =
-      DescribeShortfall(session.GetInitialStatus(), status, planned_counts, unplaced_counts);
+      flags.is_drain
+          ? DescribeDrainShortfall(session.GetInitialStatus(), status, flags.node, planned_counts)
+          : DescribeShortfall(session.GetInitialStatus(), status, planned_counts);
+  for (const auto& [node, count] : unplaced_counts) {
+    if (count == 0) continue;
+    shortfall +=
+        fmt::format("Node {} has no room for the missing replicas of {} slots. ", node, count);
+  }
   if (shortfall.empty()) WaitForAppliedMap(session, status.at("version"), deadline);
   return shortfall;
 }
@@ -502,6 +541,7 @@ void AddMoveCommands(CLI::App& cluster) {
                 "The node that gives them up; default: one in the same rack, or the leader");
 
   auto [drain, drain_flags] = add_command("drain", "Move every slot off a node", RunDrain);
+  drain_flags.is_drain = true;
   AddNodeOption(drain, "--node", drain_flags.node, "The node's ID")->required();
 }
 

@@ -16,7 +16,7 @@ void PrintWarnings(const nlohmann::json& status) {
   if (const size_t slot_count = status.at("slots").value("rack_violations", size_t{0})) {
     fmt::print(
         "Warning: {} slots have too many voters in one rack. They move once another rack has a "
-        "node that is up and has room.\n",
+        "node that is up and has room. A new rack needs `slotkv cluster rebalance`.\n",
         slot_count);
   }
   if (const std::string risk = status.value("metadata_risk", ""); !risk.empty()) {
