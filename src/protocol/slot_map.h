@@ -129,6 +129,8 @@ struct NodeInfo {
   uint64_t registration_token = 0;
   // Why the node is suspended or, if it is up, why its slots refuse puts.
   Impairment impairment = Impairment::kNone;
+  // Its process found no slot map on its disk, so it probably had no replica. It is only a hint.
+  bool has_started_empty = false;
 
   bool operator==(const NodeInfo&) const = default;
 };

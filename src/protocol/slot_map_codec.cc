@@ -76,12 +76,16 @@ SlotAssignment ReadAssignment(ByteReader& reader, MapVersion version, uint8_t fo
   return assignment;
 }
 
+constexpr uint64_t kDrainingFlag = 1;
+constexpr uint64_t kStartedEmptyFlag = 2;
+
 void AppendNodeInfo(std::string& output, const NodeInfo& info) {
   AppendVarint(output, info.incarnation);
   AppendFixed(output, info.registration_token);
   AppendVarint(output, static_cast<uint64_t>(info.impairment) << kNodeStateBitCount |
                            static_cast<uint64_t>(info.state));
-  AppendVarint(output, info.is_draining ? 1 : 0);
+  AppendVarint(output, (info.is_draining ? kDrainingFlag : 0) |
+                           (info.has_started_empty ? kStartedEmptyFlag : 0));
   AppendString(output, info.client_address);
   AppendString(output, info.peer_address);
   AppendString(output, info.rack);
@@ -97,7 +101,9 @@ NodeInfo ReadNodeInfo(ByteReader& reader, MapVersion version) {
       static_cast<uint64_t>(kMaxImpairment) << kNodeStateBitCount | kNodeStateMask);
   info.state = static_cast<NodeState>(state_bits & kNodeStateMask);
   info.impairment = static_cast<Impairment>(state_bits >> kNodeStateBitCount);
-  info.is_draining = reader.ReadVarint(1) != 0;
+  const uint64_t flags = reader.ReadVarint(kDrainingFlag | kStartedEmptyFlag);
+  info.is_draining = (flags & kDrainingFlag) != 0;
+  info.has_started_empty = (flags & kStartedEmptyFlag) != 0;
   info.client_address = reader.ReadString();
   info.peer_address = reader.ReadString();
   info.rack = reader.ReadString();

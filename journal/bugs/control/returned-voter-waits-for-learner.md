@@ -11,6 +11,9 @@ The controller already had this preference if both were up when it chose. With 5
 
 **The same with an empty disk.** In a cold start, an empty node that registered before the second intact one kept slots waiting for 52 s. The [immediate report](../replication/cold-start-awaits-empty-voter.md) needs over 100 entries in the slot, and batches of rows made only 50.
 A leader now also reports a pending voter that has held nothing for a second. That took 11 s at a load average of 140, and also undoes the exchange above if the node has returned empty. Without that report, an independent model tester of the exchange measured 18 to 31 s for that case, against 4 s before it.
-With it, the same script takes 13 to 14.5 s at a load average near 100, against 7.3 s if the node stays down, so `bug_empty_voter_replaces_substitute` stays open. At a load average of 35 it held once, with 6.1 s. The slots reconfigure twice more. The controller could avoid that if a registration said that its directory is empty.
+With it, the same script takes 13 to 14.5 s at a load average near 100, against 7.3 s if the node stays down. At a load average of 35 it held once, with 6.1 s. The slots reconfigured twice more.
 
-**Tests.** Five cases of `SlotRulesTest.SelectsVotersAndThenKeepsThem`, and `VoterHealthTest.EmptyVoterThatDelaysAColdStartIsReported`.
+A registration now says whether the node found a slot map on its disk. A voter that has returned without one replaces no substitute, and is the last choice for a pending configuration, also in a cold start.
+It is only a hint, in a spare bit of the node's record. A node that has lost only its partition files is still found by its leader's report.
+
+**Tests.** Nine cases of `SlotRulesTest.SelectsVotersAndThenKeepsThem`, `MapTellsWhetherANodeHasStartedEmpty`, and `VoterHealthTest.EmptyVoterThatDelaysAColdStartIsReported`.

@@ -149,6 +149,7 @@ void Registrar::ProbePredecessor(const NodeInfo& predecessor) {
 void Registrar::CommitRegistration(Incarnation replaced_incarnation) {
   RegistrationRequest request{replica_.GetMap()->cluster_id, node_, info_};
   request.info.incarnation = replaced_incarnation;
+  request.info.has_started_empty = !stored_token_;
   metadata_.CommitRegistration(request, [this](const absl::Status& status) {
     // Another node may commit the queued request. This process must notice that before its peers
     // suspect it, so kRetryDelay bounds the backoff.

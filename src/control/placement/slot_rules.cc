@@ -139,17 +139,26 @@ class VoterSelection {
     }
   }
 
+  // Returns whether `node` is one of the active configuration, and has lost its disk since.
+  bool HasReturnedEmpty(NodeId node) const {
+    const Member member = FindCurrentMember(node);
+    return map_.IsUp(node) && map_.nodes.at(node).has_started_empty &&
+           assignment_.active.HasNode(node) && !assignment_.active.HasVoter(member);
+  }
+
   // Returns the second of two pending voters if it is a learner that has not caught up, and a node
-  // of the active configuration has returned, which is likely to need no copy. Otherwise Member{}.
+  // of the active configuration has returned with its disk, which is likely to need no copy.
+  // Otherwise Member{}.
   Member FindReplaceableSubstitute() const {
     const Configuration& active = assignment_.active;
     if (latest_.voters.size() != kMinVoterCount || assignment_.IsRecoveryForced()) return {};
     const Member follower = latest_.voters.back();
     const bool has_returned_voter = std::ranges::any_of(active.voters, [&](Member voter) {
-      return !latest_.HasNode(voter.node) && IsUsable(FindCurrentMember(voter.node));
+      return !latest_.HasNode(voter.node) && IsUsable(FindCurrentMember(voter.node)) &&
+             !HasReturnedEmpty(voter.node);
     });
-    const bool is_behind =
-        !active.HasNode(follower.node) && !IsReported(ReportType::kLearnerReady, follower);
+    const bool is_behind = (!active.HasNode(follower.node) || HasReturnedEmpty(follower.node)) &&
+                           !IsReported(ReportType::kLearnerReady, follower);
     return has_returned_voter && is_behind ? follower : Member{};
   }
 
@@ -172,11 +181,14 @@ class VoterSelection {
     const bool is_cold_start =
         std::ranges::none_of(next_.voters, [&](Member voter) { return active.HasVoter(voter); });
     for (const Member voter : active.voters) {
+      if (HasReturnedEmpty(voter.node)) continue;
       AddUsableNode(voter.node, is_cold_start ? kReplicaCount : kMinVoterCount);
     }
     for (const NodeId node : assignment_.target) {
+      if (HasReturnedEmpty(node)) continue;
       AddUsableNode(node, active.voters.empty() ? kReplicaCount : kMinVoterCount);
     }
+    for (const Member voter : active.voters) AddUsableNode(voter.node, kMinVoterCount);
     // Only reported nodes remain. A node of the active configuration must keep its old contents
     // anyway, whereas a learner can drop them to make room, and replaces it once it has caught up.
     // Within each group, keeping the present choice prevents oscillation. A damaged node precedes a
@@ -318,8 +330,7 @@ bool HasLostQuorum(const SlotMap& map, const SlotAssignment& assignment) {
 
 bool CanSeal(const Configuration& active, absl::FunctionRef<bool(Member)> can_answer) {
   return !active.voters.empty() &&
-         (can_answer(active.GetLeader()) ||
-          std::ranges::all_of(std::span(active.voters).subspan(1), can_answer));
+         std::ranges::count_if(active.voters, can_answer) + 1 >= std::ssize(active.voters);
 }
 
 protocol::NodeList ListLiveHolders(const SlotMap& map, const SlotAssignment& assignment) {

@@ -26,6 +26,7 @@ struct RuleCase {
   NodeList down;
   NodeList stopping;
   NodeList restarted;
+  NodeList started_empty;
   std::vector<std::pair<SlotReport::Type, NodeId>> reports;
   NodeList expected;  // The new pending voters, in their current incarnations. Empty: no change.
 };
@@ -49,9 +50,31 @@ const RuleCase kRuleCases[] = {
      .pending = {2, 0},
      .restarted = {1},
      .expected = {2, 1}},
+    {.name = "substitute stays if the restarted voter is empty",
+     .active = {2, 1},
+     .pending = {2, 0},
+     .restarted = {1},
+     .started_empty = {1}},
+    {.name = "learner precedes an empty voter",
+     .active = {2, 1},
+     .target = {1, 2, 0},
+     .restarted = {1},
+     .started_empty = {1},
+     .expected = {2, 0}},
+    {.name = "empty voter is the last substitute",
+     .active = {2, 1},
+     .down = {0},
+     .restarted = {1},
+     .started_empty = {1},
+     .expected = {2, 1}},
+    {.name = "cold restart omits an empty voter",
+     .restarted = {0, 1, 2},
+     .started_empty = {0},
+     .expected = {1, 2}},
     {.name = "resumed voter replaces a substitute",
      .active = {2, 1},
      .pending = {2, 0},
+     .started_empty = {1},
      .expected = {2, 1}},
     {.name = "substitute that has caught up stays",
      .active = {2, 1},
@@ -159,6 +182,7 @@ TEST(SlotRulesTest, SelectsVotersAndThenKeepsThem) {
     for (const NodeId node : test_case.down) map.nodes[node].state = NodeState::kDown;
     for (const NodeId node : test_case.stopping) map.nodes[node].state = NodeState::kStopping;
     for (const NodeId node : test_case.restarted) map.nodes[node].incarnation = 50;
+    for (const NodeId node : test_case.started_empty) map.nodes[node].has_started_empty = true;
     SlotAssignment assignment{
         .active = CreateConfiguration(test_case.active.empty() ? 0 : 10, test_case.active),
         .target = test_case.target,

@@ -41,6 +41,15 @@ class RegistrationTest : public testing::Test {
   simulation::Machine& new_machine_ = world_.AddMachine("new");
 };
 
+TEST_F(RegistrationTest, MapTellsWhetherANodeHasStartedEmpty) {
+  cluster_.StartNode(1);
+  ASSERT_TRUE(cluster_.WaitUntilSettled());
+  EXPECT_FALSE(cluster_.ReadMap().nodes.at(1).has_started_empty);
+  RestartWithEmptyDisk(1);
+  ASSERT_TRUE(cluster_.WaitUntilSettled());
+  EXPECT_TRUE(cluster_.ReadMap().nodes.at(1).has_started_empty);
+}
+
 TEST_F(RegistrationTest, DuplicateOfARunningNodeIsRefused) {
   for (const char* advertised_address : {"new:7001", "node1:7001"}) {
     const AgentProcess duplicate(new_machine_, cluster_.etcd, 1, 5min, advertised_address);
