@@ -10,5 +10,6 @@ Nodes 0 and 2 now see a new cluster whose node 1 has died, and would start it em
 **Fix.** The first registration makes the other two nodes the quorum set. The first node waits longest, so it is the likeliest to have died. Branches that differ in their first node stay exclusive, since each must register all three nodes, and two of those have stored the other's map.
 
 **Remains.** The cluster waits if its second or third node dies before the slots serve. The argument above forces the former. The latter has some milliseconds to happen.
+A second reading confirms the argument. Nodes 0 and 2 can rule out the history above only if node 0 has stored every map in which nodes 1 and 2 serve, and then the cluster waits for node 0 instead.
 
-**Tests.** `QuorumWaitTest.NewClusterServesIfItsFirstNodeDiesAfterRegistering`. `NewClusterDoesNotStartTwice` runs the history above.
+**Tests.** `QuorumWaitTest.NewClusterServesIfItsFirstNodeDiesAfterRegistering`. `NewClusterDoesNotStartTwice` runs the history above, and `MapConfirmationTest` draws such histories at random.

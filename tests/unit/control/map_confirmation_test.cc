@@ -44,6 +44,23 @@ SlotMap CreateVoterMap(size_t node_count) {
   return map;
 }
 
+enum class Layout : uint8_t { kOneRack, kHalfInOneRack, kNewCluster };
+
+// With kHalfInOneRack, each node of the other half has a rack of its own.
+SlotMap CreateFirstMap(size_t node_count, Layout layout) {
+  if (layout == Layout::kNewCluster) {
+    SlotMap map = CreateMap(node_count);
+    map.nodes.clear();
+    return map;
+  }
+  SlotMap map = CreateVoterMap(node_count);
+  for (auto& [node, info] : map.nodes) {
+    if (layout == Layout::kHalfInOneRack && node >= node_count / 2)
+      info.rack = std::to_string(node);
+  }
+  return map;
+}
+
 struct Proposal {
   enum class Kind : uint8_t { kSetVoters, kRestart, kRestartEmpty, kRestore };
 
@@ -58,9 +75,10 @@ enum class Outcome : uint8_t { kNoRollback, kExcusedRollback, kRollback };
 // map that an old one does, so it stands for both.
 class History {
  public:
-  explicit History(size_t node_count)
+  History(size_t node_count, Layout layout)
       : nodes_(node_count), max_bad_disk_count_(std::max<size_t>(1, node_count / 3)) {
-    maps_.push_back({.map = std::make_shared<SlotMap>(CreateVoterMap(node_count)), .ancestors = 1});
+    maps_.push_back(
+        {.map = std::make_shared<SlotMap>(CreateFirstMap(node_count, layout)), .ancestors = 1});
   }
 
   size_t GetMapCount() const { return maps_.size(); }
@@ -69,7 +87,8 @@ class History {
   std::vector<Proposal> ListProposals(size_t parent_index) const {
     using enum Proposal::Kind;
     std::vector<Proposal> proposals;
-    for (NodeMask voters = 0; voters < 1U << nodes_.size(); ++voters) {
+    const bool have_all_registered = GetMap(parent_index).nodes.size() == nodes_.size();
+    for (NodeMask voters = 0; have_all_registered && voters < 1U << nodes_.size(); ++voters) {
       if (std::popcount(voters) >= 2) proposals.push_back({parent_index, kSetVoters, voters});
     }
     for (uint32_t node = 0; node < nodes_.size(); ++node) {
@@ -101,8 +120,10 @@ class History {
     } else {
       const MapConfirmation committer = CreateObserver(parent_index, is_informed);
       if (is_restart) {
-        next.nodes[argument] = {.incarnation = next.version, .registration_token = index};
+        protocol::NodeInfo& info = next.nodes[argument];
+        info = {.incarnation = next.version, .rack = info.rack, .registration_token = index};
       } else {
+        next.initial_nodes.clear();
         SetVoters(next, argument);
         committer.UpdateQuorumSets(next);
       }
@@ -233,9 +254,9 @@ struct SearchResult {
 };
 
 // Tries each proposal on each map, and each subset of the nodes that accept it, to `depth` maps.
-SearchResult EnumerateHistories(size_t node_count, size_t depth) {
+SearchResult EnumerateHistories(size_t node_count, size_t depth, Layout layout = Layout::kOneRack) {
   SearchResult result;
-  for (std::vector stack = {History(node_count)}; !stack.empty();) {
+  for (std::vector stack = {History(node_count, layout)}; !stack.empty();) {
     const History history = std::move(stack.back());
     stack.pop_back();
     const size_t index = history.GetMapCount();
@@ -260,12 +281,15 @@ SearchResult EnumerateHistories(size_t node_count, size_t depth) {
 }
 
 // Also has late stores, and committers that have missed the acknowledgements.
-SearchResult DrawHistories(size_t history_count) {
+SearchResult DrawHistories(size_t history_count, Layout layout = Layout::kOneRack) {
   constexpr size_t kMapCount = 24;
   SearchResult result;
   for (size_t seed = 0; seed < history_count; ++seed) {
     std::mt19937_64 random(seed);
-    History history(/*node_count=*/3 + seed % 5);
+    const size_t node_count = layout == Layout::kNewCluster      ? 3
+                              : layout == Layout::kHalfInOneRack ? 4 + seed % 4
+                                                                 : 3 + seed % 5;
+    History history(node_count, layout);
     const auto draw_recent_index = [&] {
       return std::max({random() % history.GetMapCount(), random() % history.GetMapCount(),
                        random() % history.GetMapCount()});
@@ -298,11 +322,20 @@ TEST(MapConfirmationTest, NoShortHistoryHasARollback) {
   ExpectNoRollback(EnumerateHistories(/*node_count=*/3, /*depth=*/3));
   ExpectNoRollback(EnumerateHistories(/*node_count=*/4, /*depth=*/2));
   ExpectNoRollback(EnumerateHistories(/*node_count=*/5, /*depth=*/2));
+  ExpectNoRollback(EnumerateHistories(/*node_count=*/4, /*depth=*/2, Layout::kHalfInOneRack));
 }
 
 // Each takes up to two minutes, and ten times as long with a sanitizer.
 #ifndef ABSL_HAVE_ADDRESS_SANITIZER
 TEST(LongMapSearchTest, NoRandomHistoryHasARollback) { ExpectNoRollback(DrawHistories(100'000)); }
+
+TEST(LongMapSearchTest, NoRandomHistoryWithALargeRackHasARollback) {
+  ExpectNoRollback(DrawHistories(100'000, Layout::kHalfInOneRack));
+}
+
+TEST(LongMapSearchTest, NoRandomHistoryOfANewClusterHasARollback) {
+  ExpectNoRollback(DrawHistories(100'000, Layout::kNewCluster));
+}
 
 TEST(LongMapSearchTest, NoHistoryOfFourNodesHasARollback) {
   ExpectNoRollback(EnumerateHistories(/*node_count=*/4, /*depth=*/3));
@@ -313,7 +346,21 @@ TEST(LongMapSearchTest, NoHistoryOfThreeNodesHasARollback) {
 }
 #endif
 
-TEST(MapConfirmationTest, NoRandomHistoryHasARollback) { ExpectNoRollback(DrawHistories(2000)); }
+TEST(MapConfirmationTest, NoRandomHistoryHasARollback) {
+  for (const Layout layout : {Layout::kOneRack, Layout::kHalfInOneRack, Layout::kNewCluster}) {
+    ExpectNoRollback(DrawHistories(2000, layout));
+  }
+}
+
+TEST(MapConfirmationTest, LayoutsReachTheRulesThatOmitANode) {
+  EXPECT_EQ(SelectQuorumNodes(CreateFirstMap(4, Layout::kHalfInOneRack)), 0b1101);
+  History history(3, Layout::kNewCluster);
+  for (uint32_t node = 0; node < 3; ++node) {
+    history.CommitMap({node, Proposal::Kind::kRestart, node}, /*is_informed=*/true);
+  }
+  history.StoreMap(3, 0b010);
+  EXPECT_EQ(history.GetConfirmedCount(), 4) << "without the first node";
+}
 
 TEST(MapConfirmationTest, EachRuleIsNecessary) {
   for (const char* bug : {"skip_map_quorum", "store_forked_map", "trust_restarted_map_holder",
