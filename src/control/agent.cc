@@ -318,6 +318,8 @@ class AgentImpl final : public Agent, private io::PeerHandler {
 
   void HandleMessage(Member sender, const Heartbeat& heartbeat) {
     monitor_->HandleHeartbeat(sender, heartbeat);
+    // The timer has stopped with the clock, so the round that reports this pause is overdue.
+    if (SumPauses() - reported_pause_sum_ >= kHeartbeatInterval) heartbeat_timer_->Start(0s);
     // A takeover waits until no peer hears the controller any more.
     if (monitor_->GetControllerWatch().GetSilence() > kSuspicionTimeout) controller_->CheckRole();
     const bool is_periodic = heartbeat.kind == HeartbeatKind::kPeriodic ||
@@ -429,6 +431,11 @@ class AgentImpl final : public Agent, private io::PeerHandler {
                             (phase + kMinDelay) % kHeartbeatInterval);
   }
 
+  // Returns for how long this node's clock has stopped, according to its peers.
+  Duration SumPauses() const {
+    return context_.leases.GetPeerClocks().GetPauses().GetMaxPauseAfter(Instant::min());
+  }
+
   void RunHeartbeatRound() {
     if (has_failed_) return;
     ScheduleHeartbeatRound();
@@ -442,6 +449,10 @@ class AgentImpl final : public Agent, private io::PeerHandler {
                          .requests_rejoin = ShouldRejoin()};
     report.health = context_.host.BuildHealthReport();
     report.health.RecordDelay(protocol::kNetwork, monitor_->GetLiveness().ComputeNetworkDelay());
+    // Requests have waited for that long too, although no core could measure it.
+    const Duration pause_sum = SumPauses();
+    report.health.RecordDelay(protocol::kCpu,
+                              pause_sum - std::exchange(reported_pause_sum_, pause_sum));
     if (report != FailureReport{.origin = self_}) {
       SendToController(report);
       for (const NodeId standby : ListStandbys(GetMap())) DeliverReport(standby, report);
@@ -505,6 +516,7 @@ class AgentImpl final : public Agent, private io::PeerHandler {
   MapVersion stored_version_ = 0;  // Of the last map that this process has stored.
   MapPointer published_map_;
   std::optional<Instant> save_start_time_;  // Of the write in progress.
+  Duration reported_pause_sum_{};
   bool can_save_map_ = true;
   MetadataClient metadata_;
   Registrar registrar_;

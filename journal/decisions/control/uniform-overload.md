@@ -39,3 +39,5 @@ That is no proven gain, although their unit tests pass. The last run with the ru
 
 A client with a bounded number of requests in flight queues them all at the slowest link, and the other links then carry the same rate without a delay. The controller thus sees the same rates and delays whether those links have 5% more capacity or a hundred times as much.
 Only moving the load tells the two apart. A rule that never suspends in the first case therefore never suspends a node with a degraded link either. What remains possible is to learn from the first suspension, which the second rule above tried. No further attempt was made.
+
+A second reading confirms that argument. Nodes that are [slow in turn](../../bugs/control/noisy-hosts-are-suspended-in-turn.md) now keep their votes. A link that stays the slowest of an overloaded cluster is still suspended.

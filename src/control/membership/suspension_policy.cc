@@ -31,6 +31,12 @@ constexpr Duration kMinRelapseDuration = std::chrono::milliseconds(350);
 constexpr Duration kMaxCatchUpDelay = std::chrono::milliseconds(200);
 // A voter with a shorter delay is better off than a node that trails.
 constexpr Duration kMaxSoundDelay = std::chrono::milliseconds(100);
+// On shared hosts, one node after another is slow for a few seconds, and suspending each only adds
+// reconfigurations. That is assumed once a twentieth of the nodes, and at least three, have
+// recovered within this period. A node must then be slow for kUnsuspendedNamingDelay.
+constexpr Duration kRecoveryMemory = std::chrono::minutes(2);
+constexpr size_t kRecoveredNodeDivisor = 20;
+constexpr size_t kMinRecoveredNodeCount = 3;
 // A mean wait for the processor from which that can explain why a node trails.
 constexpr Duration kMinCpuBoundDelay = std::chrono::milliseconds(20);
 
@@ -213,6 +219,15 @@ void SuspensionPolicy::UpdateSlowResource(const SlotMap& map, const LoadTable::E
     }
   }
   if (!std::exchange(record.slow_resource, resource)) record.slowness_start_time = now;
+  if (resource) record.last_slow_time = now;
+}
+
+bool SuspensionPolicy::IsSlownessTransient(const SlotMap& map, Instant now) const {
+  const size_t recovered_count = std::ranges::count_if(records_, [&](const auto& entry) {
+    return !entry.second.slow_resource && entry.second.last_slow_time > now - kRecoveryMemory;
+  });
+  return recovered_count >=
+         std::max(kMinRecoveredNodeCount, map.nodes.size() / kRecoveredNodeDivisor);
 }
 
 void SuspensionPolicy::UpdateNodeState(SlotMap& map, const LoadTable::Entries& loads, Member member,
@@ -245,7 +260,11 @@ void SuspensionPolicy::UpdateNodeState(SlotMap& map, const LoadTable::Entries& l
       cause == Impairment::kTrailing &&
       now - record.trailing_start_time < kUnsuspendedNamingDelay &&
       (record.is_cpu_bound.Get(now) || activity_.IsReconfiguring(member.node, now));
-  const bool is_needed = !is_on_probation && !is_inherited && (would_overload || trails_by_load);
+  const bool may_recover = IsSlowness(cause) && record.CountTrailingReports(now) == 0 &&
+                           now - record.slowness_start_time < kUnsuspendedNamingDelay &&
+                           IsSlownessTransient(map, now);
+  const bool is_needed =
+      !is_on_probation && !is_inherited && (would_overload || trails_by_load || may_recover);
   if (cause == Impairment::kNone || is_needed || !CanSuspend(map, member, cause, now) ||
       SLOTKV_PLANTED_BUG("keep_impaired_voter")) {
     info.state = NodeState::kUp;

@@ -71,6 +71,7 @@ class SuspensionPolicy {
     bool is_marked_stuck = false;
     std::optional<protocol::Resource> slow_resource;
     Instant slowness_start_time;
+    Instant last_slow_time = Instant::min();
     std::map<NodeId, RecentPeak<bool>> is_trailing;  // By reporting leader.
     Instant trailing_confirmation_time;  // Before it, a single reporter does not suffice.
     Instant trailing_start_time;
@@ -92,6 +93,8 @@ class SuspensionPolicy {
   void UpdateStuckMarks(Instant now);
   void UpdateSlowResource(const protocol::SlotMap& map, const LoadTable::Entries& loads,
                           Member member, Instant now);
+  // Returns whether many nodes have recently been slow, and have recovered.
+  bool IsSlownessTransient(const protocol::SlotMap& map, Instant now) const;
   void UpdateNodeState(protocol::SlotMap& map, const LoadTable::Entries& loads, Member member,
                        Instant now);
   // Returns whether each slot of `member` has two other voters that do not share `impairment`.

@@ -93,6 +93,41 @@ TEST(SlowNodeTest, NodeThatReportsOnlyBetweenItsStallsIsSuspended) {
   EXPECT_TRUE(cluster.ReadMap().IsSuspended(node));
 }
 
+TEST(SlowNodeTest, NodeWhoseClockStopsInItsStallsIsSuspended) {
+  for (const Duration running_duration : {20ms, 200ms}) {
+    SCOPED_TRACE(running_duration / 1ms);
+    AgentCluster cluster(6);
+    ASSERT_TRUE(cluster.WaitUntilSettled());
+    const NodeId node = (cluster.ReadMap().controller.node + 1) % 6;
+    cluster.StartHighLoad();
+    const Instant deadline = cluster.world.GetTime() + 14s;
+    while (cluster.ReadMap().IsUp(node) && cluster.world.GetTime() < deadline) {
+      // A peer with writes gets an answer to each heartbeat, so it does not suspect the node.
+      const protocol::RequestRates rates{.write_rate = kMinHighLoadCost};
+      for (NodeId peer = 0; peer < 6; ++peer) {
+        cluster.GetProcess(peer).agent->SubmitLoad({.rates = rates, .slots = {{0, rates}}});
+      }
+      cluster.GetProcess(node).process->Freeze();
+      cluster.world.RunFor(180ms);
+      cluster.GetProcess(node).process->Resume();
+      cluster.world.RunFor(running_duration);
+    }
+    EXPECT_TRUE(cluster.ReadMap().IsSuspended(node));
+  }
+}
+
+TEST(SlowNodeTest, SingleStopOfAClockSuspendsNoNode) {
+  AgentCluster cluster(6);
+  ASSERT_TRUE(cluster.WaitUntilSettled());
+  cluster.StartHighLoad();
+  for (const Duration duration : {300ms, 5000ms}) {
+    cluster.GetProcess(kSlowNode).process->Freeze();
+    cluster.world.RunFor(duration);
+    cluster.GetProcess(kSlowNode).process->Resume();
+    EXPECT_FALSE(WaitForSuspension(cluster, 10s));
+  }
+}
+
 TEST(SlowNodeTest, SuspendedNodeVotesAfterARestartOnlyIfItHasRecovered) {
   for (const Duration downtime : {0s, 10s}) {
     SCOPED_TRACE(downtime / 1s);
@@ -203,6 +238,41 @@ TEST(SlowNodeTest, RandomStallsOfABusyHostChangeNothing) {
     cluster.world.RunFor(protocol::kDelayInterval);
   }
   EXPECT_EQ(cluster.ReadMap().version, version);
+}
+
+TEST(SlowNodeTest, NodesThatAreSlowInTurnKeepTheirVotesUnlessOneStaysSlow) {
+  constexpr NodeId kNodeCount = 24;
+  AgentCluster cluster(kNodeCount);
+  ASSERT_TRUE(cluster.WaitUntilSettled());
+  cluster.StartHighLoad();
+  int suspension_count = 0;
+  for (int round = 0; round < 40; ++round) {
+    const NodeId node = round * 7 % kNodeCount;
+    cluster.GetProcess(node).health.delays = {80ms};
+    cluster.world.RunFor(4s);
+    suspension_count += cluster.ReadMap().IsSuspended(node) ? 1 : 0;
+    cluster.GetProcess(node).health.delays = {};
+  }
+  EXPECT_LE(suspension_count, 4);
+  ASSERT_TRUE(cluster.WaitUntilSettled());
+  cluster.GetProcess(kSlowNode).health.delays = {80ms};
+  EXPECT_TRUE(WaitForSuspension(cluster, 14s));
+}
+
+TEST(SlowNodeTest, NodesThatStaySlowDoNotDelayTheNextSuspension) {
+  AgentCluster cluster(24);
+  ASSERT_TRUE(cluster.WaitUntilSettled());
+  cluster.StartHighLoad();
+  protocol::NodeSet peers;  // Of the slow nodes. A slot never loses two voters.
+  for (int count = 0; count < 5; ++count) {
+    const NodeId node = protocol::ListNodes(~peers).front();
+    for (const protocol::SlotRange& range : cluster.ReadMap().ranges) {
+      if (!range.assignment.NamesNode(node)) continue;
+      for (const NodeId peer : range.assignment.target) peers.set(peer);
+    }
+    cluster.GetProcess(node).health.delays = {80ms};
+    EXPECT_TRUE(cluster.WaitForFailover(node, 2s)) << node;
+  }
 }
 
 TEST(SlowNodeTest, LoadDecidesWhetherASuspensionHelps) {
