@@ -37,19 +37,16 @@ def test_surviving_replica_serves_only_after_force_recover(experiment):
     cluster.run_cli("cluster", "verify")  # The survivor now has every write.
 
     cluster.kill_processes(1, 2)
-    status = experiment.get_status(0)
-    # A surviving leader holds every acknowledged write, so its slots recover by themselves.
-    expected_slot_count = status["slots"]["total"] - status["nodes"][0]["leaders"]
     for node in (1, 2):
         shutil.rmtree(cluster.get_data_directory(node))
         experiment.start_node(node)
 
-    wait_until(lambda: count_recoverable_slots(cluster) == expected_slot_count)
-    assert cluster.run_cli("get", keys[0], "--timeout", TIMEOUT_SECONDS).stdout == b"hello"
+    # A surviving leader waits too, since its old followers may only be paused.
+    wait_until(lambda: count_recoverable_slots(cluster) == SLOT_COUNT)
     # Status 1 is an error. Status 2 would be the wrong answer that the key is absent.
-    for key in keys[1:]:
+    for key in keys:
         cluster.run_cli("get", key, "--timeout", 2, expected_status=1)
-    assert count_recoverable_slots(cluster) == expected_slot_count
+    assert count_recoverable_slots(cluster) == SLOT_COUNT
 
     recover_slots(cluster, "1,2")
     experiment.wait_until_settled()

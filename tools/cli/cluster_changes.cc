@@ -200,7 +200,7 @@ std::string DescribeDrainShortfall(const json& initial_status, const json& statu
     if (id == drained_node && count + target_count > 0) {
       text += fmt::format("Node {} is not drained and keeps {} replicas. ", id,
                           std::max(count, target_count));
-    } else if (count < std::min(planned_counts[id], target_count)) {
+    } else if (count < planned_counts[id] && (node.at("state") == "up" || count < target_count)) {
       text += fmt::format("Node {} has {} replicas instead of the planned {}. ", id, count,
                           planned_counts[id]);
     }
