@@ -36,6 +36,15 @@ void AppendRuns(std::string& output, const SlotMap& map, NodeGetter get_nodes) {
   }
 }
 
+void AppendRacks(std::string& output, const SlotMap& map) {
+  std::map<std::string_view, size_t> numbers;
+  for (const auto& [node, info] : map.nodes) {
+    if (info.rack.empty()) continue;
+    AppendVarint(output, node);
+    AppendVarint(output, numbers.emplace(info.rack, numbers.size() + 1).first->second);
+  }
+}
+
 bool IsHandedOver(const SlotMap& map, const SlotAssignment& assignment) {
   return assignment.pending &&
          assignment.pending->GetLeader().node != GetRoutedLeader(map, assignment);
@@ -90,6 +99,7 @@ std::string EncodeRoutingTable(const SlotMap& map, bool includes_followers) {
   if (includes_followers) {
     AppendRuns(output, map,
                [&](const SlotAssignment& assignment) { return GetFollowers(map, assignment); });
+    AppendRacks(output, map);
   }
   return output;
 }
@@ -109,11 +119,16 @@ absl::StatusOr<RoutingTable> DecodeRoutingTable(std::string_view bytes) {
   }
   const size_t follower_slot_count = reader.IsAtEnd() ? 0 : kSlotCount;
   table.followers.reserve(follower_slot_count);
-  while (!reader.IsAtEnd()) {
+  while (!reader.IsAtEnd() && table.followers.size() < kSlotCount) {
     const size_t slot_count = reader.ReadVarint(kSlotCount - table.followers.size());
     const Followers followers{ReadRoutedNode(reader, table), ReadRoutedNode(reader, table)};
     if (followers[0] == followers[1] && followers[0] != kNoNode) reader.Fail();
     table.followers.insert(table.followers.end(), slot_count, followers);
+  }
+  while (!reader.IsAtEnd()) {
+    const NodeId node = ReadRoutedNode(reader, table);
+    const auto rack = static_cast<uint16_t>(reader.ReadVarint(kMaxNodeCount));
+    if (node == kNoNode || rack == 0 || !table.racks.emplace(node, rack).second) reader.Fail();
   }
   if (!reader.IsValid() || table.leaders.size() != kSlotCount ||
       table.followers.size() != follower_slot_count) {

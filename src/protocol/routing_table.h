@@ -21,6 +21,8 @@ struct RoutingTable {
   std::vector<NodeId> leaders;  // Indexed by slot. kNoNode for a slot that is not in use.
   // The other voters that are up. Indexed by slot, or empty if the table does not include them.
   std::vector<Followers> followers;
+  // With the followers: a number for the rack of each node that has one. It is not zero.
+  std::map<NodeId, uint16_t> racks;
 
   bool operator==(const RoutingTable&) const = default;
 };

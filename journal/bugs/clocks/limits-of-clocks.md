@@ -53,6 +53,7 @@ Test: `test_unix_expiry_time_survives_two_wrong_wall_clocks`.
 ## Joint pause
 
 **Both followers and the client** are [fixed](leader-replaces-paused-followers.md). A pause of any two of a slot's three voters now stops its commits, so a witness among them is sufficient.
+Eight other witnesses [must span two racks](eight-witnesses-on-one-host.md).
 
 **`lease` mode.** A leader whose clocks stop sees exactly what it sees without a pause, and a lease read sends no message. The default selects this mode only without a hypervisor, where nothing stops `CLOCK_BOOTTIME`.
 A second reading found one gap: a hypervisor can be configured to hide itself from its guests, which then select `lease`.

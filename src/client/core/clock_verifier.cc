@@ -213,11 +213,21 @@ bool ClockVerifier::HasReplicaPair(SlotId slot, const NodeSet& nodes, NodeId ans
   return count >= (SLOTKV_PLANTED_BUG("answering_node_is_witness") ? 1 : 2);
 }
 
+bool ClockVerifier::SpansRacks(SlotId slot, const NodeSet& nodes) const {
+  uint16_t first_rack = 0;
+  for (const NodeId node : GetReplicas(slot)) {
+    if (node == kNoNode || !nodes.Contains(node) || cluster_.racks[node] == 0) continue;
+    if (first_rack != 0 && first_rack != cluster_.racks[node]) return true;
+    first_rack = cluster_.racks[node];
+  }
+  return false;
+}
+
 bool ClockVerifier::IsQuorum(const Call& call, const NodeSet& nodes) const {
   if (nodes.size >= replica_nodes_.size && (replica_nodes_.bits & ~nodes.bits).none()) return true;
   return nodes.size >= kQuorumSize &&
          std::ranges::any_of(ListItemIndexes(call), [&](ItemIndex index) {
-           return HasReplicaPair(call.GetSlot(index), nodes);
+           return SpansRacks(call.GetSlot(index), nodes);
          });
 }
 
@@ -252,13 +262,15 @@ bool ClockVerifier::AddWitnesses(Call& call, NodeSet& nodes, Instant now) {
                       is_reversed ? -node : +node);
   };
   bool has_pair = false;
+  bool spans_racks = false;
   for (const ItemIndex index : ListItemIndexes(call)) {
     if (!call.IsUnfinished(index)) continue;
     if (HasReplicaPair(call.GetSlot(index), nodes)) {
       has_pair = true;
+      spans_racks |= SpansRacks(call.GetSlot(index), nodes);
       continue;
     }
-    if (has_pair && nodes.size >= kQuorumSize) break;
+    if (spans_racks && nodes.size >= kQuorumSize) break;
     Replicas replicas = GetReplicas(call.GetSlot(index));
     std::ranges::sort(replicas, {}, get_rank);
     const bool can_have_pair = HasClockSample(cluster_.FindLink(replicas[1]));
@@ -274,6 +286,7 @@ bool ClockVerifier::AddWitnesses(Call& call, NodeSet& nodes, Instant now) {
         context_.links_to_send.push_back(link);
       }
     }
+    spans_racks |= SpansRacks(call.GetSlot(index), nodes);
   }
   return has_pair;
 }

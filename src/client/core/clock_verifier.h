@@ -4,9 +4,8 @@
 // node's clock, and the node is a *witness* of the call if that clock proves the claim. The client
 // returns a result that rests on the claim only if one of these holds:
 // - Two replicas of its slot are each a witness or the answering node.
-// - The witnesses are a *quorum*: kQuorumSize nodes, among them two replicas of any one slot.
-// Either way, a stale result needs the clocks of two replicas of one slot to stop with the
-// client's.
+// - The witnesses are a *quorum*: kQuorumSize nodes, among them two replicas of any one slot that
+//   are in different racks. Without racks, all of them could share the client's host.
 #pragma once
 
 #include <bitset>
@@ -78,6 +77,8 @@ class ClockVerifier {
   static NodeSet SelectWitnesses(std::span<const Evidence> evidence, const StartBound& claim);
   // Returns whether two replicas of `slot` are each in `nodes` or equal to `answering_node`.
   bool HasReplicaPair(SlotId slot, const NodeSet& nodes, NodeId answering_node = kNoNode) const;
+  // Returns whether `nodes` have replicas of `slot` in two racks.
+  bool SpansRacks(SlotId slot, const NodeSet& nodes) const;
   // Also true for all nodes of a smaller cluster, which saves examining each item.
   bool IsQuorum(const Call& call, const NodeSet& nodes) const;
   // Returns whether the result of item `index` needs witnesses besides `nodes`, if those are no

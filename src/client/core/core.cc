@@ -333,6 +333,8 @@ void Core::UpdateClusterView(const protocol::RoutingTable& table) {
   for (const auto& [node, address] : table.addresses) {
     cluster_.links[node] = &GetOrCreateLink(address);
   }
+  cluster_.racks.assign(cluster_.links.size(), 0);
+  for (const auto& [node, rack] : table.racks) cluster_.racks[node] = rack;
   for (SlotId slot = 0; slot < kSlotCount; ++slot) {
     const NodeId leader = table.leaders[slot];
     cluster_.slots[slot] = {leader, {leader, kNoNode, kNoNode}};

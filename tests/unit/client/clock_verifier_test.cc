@@ -38,7 +38,8 @@ class ClockVerifierTest : public testing::Test {
     protocol::SlotMap map{.version = 1};
     CoreOptions options{.follower_reads = mode};
     for (NodeId node = 0; node < node_count; ++node) {
-      map.nodes[node] = {.incarnation = 1, .client_address = GetAddress(node)};
+      map.nodes[node] = {
+          .incarnation = 1, .client_address = GetAddress(node), .rack = get_rack_(node)};
       options.seeds.push_back(GetAddress(node));
     }
     for (SlotId slot = 0; slot < kSlotCount; ++slot) {
@@ -131,6 +132,7 @@ class ClockVerifierTest : public testing::Test {
   std::optional<Core> core_;
   uint8_t hello_flags_ = protocol::kClockFlag | protocol::kFollowerReadsFlag;
   bool is_first_node_silent_ = false;
+  std::string (*get_rack_)(NodeId) = GetAddress;
   std::string routes_;
   std::vector<Duration> clock_leads_;  // By node: its clock minus the client's.
   std::mt19937_64 random_;
@@ -294,6 +296,36 @@ TEST_F(ClockVerifierTest, PausedReplicasOfOtherSlotsAreNoWitnessesUnlessTheyAreA
   AnswerRequests(AdvanceTime(HedgePolicy::kMinDelay), "new");
   ASSERT_TRUE(IsCallDone());
   EXPECT_EQ(items_.back().GetValue(), "new");
+}
+
+TEST_F(ClockVerifierTest, NodesOfOneHostAreNoQuorum) {
+  for (std::string (*const get_rack)(NodeId) :
+       {+[](NodeId) { return std::string(); },
+        +[](NodeId node) { return std::to_string(node / 10); }}) {
+    get_rack_ = get_rack;
+    StartCore(30, FollowerReads::kOff);
+    PauseWithNodes(10, 3s);
+    // The followers of the last key are on another host, and may have replaced its leader.
+    AnswerRequests(SubmitGets({0, 1, 2, 3, 4, 5, 6, 7, 8, 9}));
+    ASSERT_FALSE(IsCallDone());
+    for (int count = 0; count < 10 && !IsCallDone(); ++count) {
+      AnswerRequests(AdvanceTime(HedgePolicy::kMinDelay), "new");
+    }
+    ASSERT_TRUE(IsCallDone());
+    EXPECT_EQ(items_.back().GetValue(), "new");
+  }
+}
+
+TEST_F(ClockVerifierTest, RankingBatchesWithoutRacksProbeAReplicaOfEachKey) {
+  get_rack_ = [](NodeId) { return std::string(); };
+  StartCore(200, FollowerReads::kAuto, 5);
+  for (int count = 0; count < 200; ++count) {
+    const Requests requests = SubmitGets(std::vector(100, kNoNode));
+    ASSERT_TRUE(requests.back().IsProbe());
+    AnswerRequests(requests);
+    ASSERT_TRUE(IsCallDone()) << count;
+    ASSERT_THAT(AdvanceTime(10ms), IsEmpty());
+  }
 }
 
 TEST_F(ClockVerifierTest, NodesThatShareNoSlotAreNoQuorum) {

@@ -46,6 +46,18 @@ TEST(RoutingTableTest, RunningLeaderKeepsItsClientsUntilItRedirectsThem) {
   EXPECT_EQ(GetRedirectVersion(map, 4096, /*leader=*/1), 300);
 }
 
+TEST(RoutingTableTest, NumbersTheRacksThatHaveAName) {
+  SlotMap map = MakeMap();
+  map.nodes[3].rack = map.nodes[0].rack = "b";
+  map.nodes[2].rack = "a";
+  const std::string bytes = EncodeRoutingTable(map, /*includes_followers=*/true);
+  const std::map<NodeId, uint16_t> expected_racks = {{0, 1}, {2, 2}, {3, 1}};
+  EXPECT_EQ(DecodeRoutingTable(bytes).value().racks, expected_racks);
+  for (const char* const suffix : {"\x01", "\x02\x01", "\x04\x01"}) {
+    EXPECT_FALSE(DecodeRoutingTable(bytes + suffix).ok());
+  }
+}
+
 TEST(RoutingTableTest, RejectsTruncatedAndExtendedInput) {
   const std::string bytes = EncodeRoutingTable(MakeMap());
   for (size_t size = 0; size < bytes.size(); ++size) {
