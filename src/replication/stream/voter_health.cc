@@ -90,12 +90,19 @@ void VoterHealth::RecordTrailingNodes(Replica& replica, Instant now) {
   }
 }
 
-void VoterHealth::ReportEmptyVoters(Replica& replica) {
-  if (replica.GetLogState().committed.sequence == 0) return;
-  for (Progress& progress : replica.GetLeadership()->GetFollowers()) {
+void VoterHealth::ReportOutdatedVoters(Replica& replica) {
+  const Sequence commit_sequence = replica.GetLogState().committed.sequence;
+  if (commit_sequence == 0) return;
+  const std::span<Progress> followers = replica.GetLeadership()->GetFollowers();
+  // Without such a follower, the slot would only exchange one replay for another.
+  const bool has_current_follower = std::ranges::any_of(followers, [&](const Progress& progress) {
+    return progress.GetDurableSequence() >= commit_sequence;
+  });
+  for (Progress& progress : followers) {
     // The sequence of a follower is unknown until it has answered the probe.
     if (progress.IsVoter() && progress.GetMode() != Progress::Mode::kProbing &&
-        progress.TickLag(/*quorum_sequence=*/1)) {
+        progress.TickLag(commit_sequence) &&
+        (has_current_follower || progress.GetDurableSequence() == 0)) {
       SLOTKV_PROBE("replication.empty_voter_blocks_activation");
       core_.reports.AddReport(protocol::SlotReport::Type::kVoterLagging, replica,
                               progress.GetMember());
@@ -173,7 +180,7 @@ void VoterHealth::RecordSlotProgress(Replica& replica, Instant now) {
   if (replica.IsServing() || IsStartingPlannedEpoch(core_.cluster, replica)) {
     RecordTrailingNodes(replica, now);
   } else if (IsStartingEpoch(replica)) {
-    ReportEmptyVoters(replica);
+    ReportOutdatedVoters(replica);
   }
   if (replica.IsServing()) RecordUnacknowledgedLeader(replica, now);
   if (replica.IsLeader() && replica.GetLeadership()->IsReplicating()) {

@@ -43,8 +43,9 @@ class VoterHealth {
   };
 
   void RecordTrailingNodes(Replica& replica, Instant now);
-  // Reports a pending voter that has long held nothing. Its replay may wait for those of all slots.
-  void ReportEmptyVoters(Replica& replica);
+  // Reports a pending voter that has long held nothing, or lacked commits that another follower
+  // has. Its replay may wait for those of all slots.
+  void ReportOutdatedVoters(Replica& replica);
   // The next two detect a node whose heartbeats arrive while its replication does not.
   void RecordUnreachableFollowers(const Replica& replica, Instant now);
   void RecordUnacknowledgedLeader(Replica& replica, Instant now);

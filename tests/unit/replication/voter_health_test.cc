@@ -95,5 +95,21 @@ TEST_F(VoterHealthTest, EmptyVoterThatDelaysAColdStartIsReported) {
   EXPECT_FALSE(HasReport(ReportType::kVoterLagging, 1));
 }
 
+TEST_F(VoterHealthTest, VoterWithAnOldDiskIsReportedOnceACurrentNodeRuns) {
+  const FakeDisk old_disk = GetDisk(1);
+  ASSERT_EQ(Write(0, "k", "v2"), KeyStatus::kOk);
+  Restart(1, old_disk);
+  Restart(2);
+  StallDisk(1);
+  WithholdMessages([](NodeId sender, NodeId, MessageType type) {
+    return sender == 2 && type == MessageType::kAppendReply;
+  });
+  EXPECT_FALSE(Reconfigure({0, 1}, seconds(3)));
+  EXPECT_FALSE(HasReport(ReportType::kVoterLagging, 1));
+  WithholdMessages(nullptr);
+  RunFor(seconds(2));
+  EXPECT_TRUE(HasReport(ReportType::kVoterLagging, 1));
+}
+
 }  // namespace
 }  // namespace slotkv::replication
