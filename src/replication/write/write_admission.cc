@@ -485,7 +485,7 @@ WriteDecision WriteAdmission::DecideWrite(Replica* replica, WriteOperation& oper
   // The write may have been sent during a pause. If the clock lacked that pause now, it could never
   // count it, and the slot's other keys would be late.
   if (SetsExpiryTime(operation) && core_.clocks.ReadClock(operation.slot, now).IsSet() &&
-      !ConfirmClock(operation, route)) {
+      !SLOTKV_PLANTED_BUG("count_pause_before_stamp") && !ConfirmClock(operation, route)) {
     return HoldForClock(operation.slot);
   }
   if (protocol::HasExpiryTime(operation.mutations)) AssignExpiryTime(*replica, operation, now);
