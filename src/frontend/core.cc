@@ -81,7 +81,12 @@ void Core::SetMap(std::shared_ptr<const protocol::SlotMap> map) {
   map_ = std::move(map);
   map_time_ = loop_.GetTime();
   led_slots_ = nullptr;
-  if (old_slots != nullptr && *old_slots != *GetLedSlots()) ++led_slots_version_;
+  if (old_slots != nullptr && *old_slots != *GetLedSlots()) {
+    ++led_slots_version_;
+    const SlotSet lost_slots = *old_slots & ~*GetLedSlots();
+    former_slots_ |= lost_slots;
+    if (lost_slots.any()) slot_loss_time_ = map_time_;
+  }
   ClearTopology();
   forwarding_links_.CheckNodeStates();
   fetch_links_.CheckNodeStates();

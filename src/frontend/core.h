@@ -77,6 +77,11 @@ class alignas(kCacheLineBytes) Core {
   const std::shared_ptr<const SlotSet>& GetLedSlots();  // Of the current map.
   // Counts the changes of GetLedSlots(), equally on all cores. Requires: RespTopology::kLeaders.
   uint64_t GetLedSlotsVersion() const { return led_slots_version_; }
+  // Returns a superset of the slots that this process has ceased to lead after `min_time`, or null
+  // if there are none. Requires: RespTopology::kLeaders.
+  const SlotSet* FindFormerSlots(Instant min_time) const {
+    return slot_loss_time_ > min_time ? &former_slots_ : nullptr;
+  }
   // Returns whether the node leads slots by its map, but has had neither support nor a new map for
   // kHoldTimeout. It has then probably been replaced, and its map would mislead clients.
   bool IsIsolated();
@@ -131,6 +136,8 @@ class alignas(kCacheLineBytes) Core {
   Instant map_time_;
   std::shared_ptr<const SlotSet> led_slots_;  // Built on demand.
   uint64_t led_slots_version_ = 0;
+  SlotSet former_slots_;
+  Instant slot_loss_time_ = Instant::min();
   TopologyReplies topology_;
   bool is_topology_requested_ = false;
 

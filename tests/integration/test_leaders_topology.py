@@ -68,7 +68,10 @@ def test_leader_answers_every_pipeline_once_its_slot_has_returned(cluster):
     cluster.create(**SHARED_CLUSTER_SETTINGS)
     cluster.wait_until_settled()
     [key] = cluster.list_keys_of_leader(1, 1)
-    pipeline = cluster.connect_to_node(0).pipeline(transaction=False)
+    client = cluster.connect_to_node(0)
+    pipeline = client.pipeline(transaction=False)
+    with pytest.raises(redis.ResponseError, match="MOVED"):
+        client.get(key)  # The pipeline is then not forwarded.
     with pytest.raises(redis.ResponseError, match="MOVED"):
         pipeline.set(key, "redirected").get(key).execute()
     cluster.run_cli("cluster", "move-slots", "--slots", redis.crc.key_slot(key), "--to", 0)
@@ -76,7 +79,7 @@ def test_leader_answers_every_pipeline_once_its_slot_has_returned(cluster):
         assert pipeline.set(key, value).get(key).execute() == [True, value]
 
 
-def test_cursor_fails_once_the_slots_of_its_node_have_changed(cluster):
+def test_cursor_fails_or_continues_once_the_slots_of_its_node_have_changed(cluster):
     cluster.create(**SHARED_CLUSTER_SETTINGS)
     cluster.wait_until_settled()
     keys = cluster.list_keys_of_leader(0, 100)
@@ -84,11 +87,15 @@ def test_cursor_fails_once_the_slots_of_its_node_have_changed(cluster):
     for node, client in enumerate(clients):
         for key in cluster.list_keys_of_leader(node, len(keys)):
             client.set(key, "")
-    cursors = [client.scan(0, count=1)[0] for client in clients]
+    (cursor, scanned_keys), (new_leader_cursor, _) = (
+        client.scan(0, count=1) for client in clients[:2])
     cluster.run_cli("cluster", "move-slots", "--slots", max(map(redis.crc.key_slot, keys)),
                     "--to", 1)
     cluster.wait_until_settled()
-    for node in (0, 1):
-        with pytest.raises(redis.ResponseError, match="restart the scan"):
-            clients[node].scan(cursors[node])
-    assert sum(len(set(client.scan_iter(count=1000))) for client in clients) == 3 * len(keys)
+    with pytest.raises(redis.ResponseError, match="restart the scan"):
+        clients[1].scan(new_leader_cursor)
+    while cursor != 0:
+        cursor, page = clients[0].scan(cursor)
+        scanned_keys += page
+    assert set(scanned_keys) >= set(keys)
+    assert len({key for client in clients for key in client.scan_iter(count=1000)}) == 3 * len(keys)

@@ -22,7 +22,7 @@ def move_key_to_first_node(cluster, key):
     cluster.wait_until_settled()
 
 
-@mark_known_bug("a connection does not remember its redirects")
+@mark_known_bug("a client that has read the redirect sends the same commands")
 def test_command_does_not_overtake_a_redirected_one_of_its_pipeline(cluster, key):
     with cluster.open_socket(0) as connection, connection.makefile("rb") as reader:
         connection.sendall(encode_command(b"SET", key, b"value"))
@@ -34,11 +34,38 @@ def test_command_does_not_overtake_a_redirected_one_of_its_pipeline(cluster, key
         assert replies[1].startswith(b"-")
 
 
-@mark_known_bug("no cursor spans two nodes")
-def test_scans_of_one_node_after_another_miss_no_moved_slot(cluster, key):
+def test_pipeline_keeps_its_order_while_its_slot_arrives(cluster, key):
+    with cluster.open_socket(0) as connection, connection.makefile("rb") as reader:
+        connection.sendall(encode_command(b"SET", key, b"value") + encode_command(b"EXISTS", key))
+        assert connection.recv(1, socket.MSG_PEEK)
+        move_key_to_first_node(cluster, key)
+        connection.sendall(encode_command(b"DEL", key))
+        assert [reader.readline() for _ in range(3)] == [b"+OK\r\n", b":1\r\n", b":1\r\n"]
+
+
+def test_client_with_an_old_map_misses_no_key_of_a_new_node(cluster, key):
+    client = cluster.connect_to_cluster()
+    keys = {b"key%d" % index for index in range(2000)}
+    pipeline = client.pipeline()
+    for name in keys:
+        pipeline.set(name, "value")
+    pipeline.execute()
+    cluster.run_local("add-node")
+    cluster.run_cli("cluster", "rebalance")
+    cluster.wait_until_settled()
+    assert set(client.scan_iter(count=100)) == keys
+
+
+@pytest.mark.parametrize("restarts", [
+    False, pytest.param(True, marks=mark_known_bug("a restart forgets the former slots"))])
+def test_scans_of_one_node_after_another_miss_no_moved_slot(cluster, key, restarts):
     assert cluster.connect_to_node(1).set(key, "value")
     keys = list(cluster.connect_to_node(0).scan_iter())
     move_key_to_first_node(cluster, key)
+    if restarts:
+        cluster.kill_processes(1)
+        cluster.run_local("start")
+        cluster.wait_until_settled()
     for node in (1, 2):
         keys += cluster.connect_to_node(node).scan_iter()
     with expect_known_bug():

@@ -1,4 +1,4 @@
-# Open: with redirects, a `DEL` overtakes the `SET` before it
+# With redirects, a `DEL` overtook the `SET` before it
 
 **Found by** an independent model tester of the Redis protocol.
 
@@ -17,9 +17,7 @@ get a redirect again, and one timeout took 9 s instead of 3.
 
 **Cost.** Such a connection pays one more hop for a slot that has moved, until its client reloads its map.
 
-**Still open.** A reload of the map between two commands, and a slot that arrives in the middle of a pipeline that was sent at once.
-
-**Tests.** `bug_redirect_reorders_writes` and `tests/integration/test_redirect_order.py` are expected to fail.
+**Left open then.** A reload of the map between two commands, and a slot that arrives in the middle of a pipeline that was sent at once.
 
 ## Why the fix was undone
 
@@ -32,14 +30,31 @@ An independent model tester of the fix showed both on the real programs, and 0.4
 
 These need no race, so they are worse than the bug that was fixed. A next attempt should keep redirecting a slot once the connection has had `MOVED` for it, and never switch redis-py, which does not multiplex.
 
-## What the nodes know
+## Second attempt
 
-No second attempt was built. The three cases differ.
+**Fix.** A connection is forwarded for good once one of its writes overlaps another command, also within a pipeline that arrives at once. Two rules close
+the regressions of the first attempt.
 
-| Case | Evidence |
+| Regression | Rule |
 |---|---|
-| The scans of two nodes miss a slot. | None. `SCAN 0` at the old leader is the same request whether or not its client has scanned the new one, so only refusing every scan after a move would be safe. |
-| A slot arrives within one connection's pipeline. | The node knows its own redirect, but not where the pipeline ends. The [deleted fences](commands-overtake-a-refused-command.md) closed most of this case. |
-| The `DEL` goes to the new leader while the `SET` is on its way to the old one. | Each write shows which map routed it. The old leader could forward the `SET`, and the new one refuse it if that address has written the key since the move. This needs a record of those keys, and gives errors to two processes of one host with different maps. |
+| A forwarded `DEL` overtook the retry of a redirected `SET`. | A connection is not switched within 10 s of an error that clients retry. |
+| A client without redirects kept an old map, and its scans missed a new node. | A node [also scans its former slots](scan-of-leaders-misses-a-moved-slot.md). |
 
-So only the first is impossible. The default topology has none of the three.
+The tester's script left 273 of 646,892 keys before, and 0 of 517,569 and of 410,866 after.
+
+**Cost.** Such a connection takes one more hop for a moved slot until its client reloads the map, and gets `UNAVAILABLE` after 5 to 8 s in place of `TRYAGAIN` after 3 s.
+Connections that await each write, and pipelines of reads, are redirected as before.
+
+## What no node can close while it sends `MOVED`
+
+| The nodes receive | One client | The other client |
+|---|---|---|
+| A lone `SET`, which gets `MOVED`. The slot arrives, and a `DEL` follows. | Has not read the redirect, and will retry the `SET`. The `DEL` must not run. | Has run the `SET` elsewhere. The `DEL` must run, since this node is its leader (`test_leader_answers_every_pipeline_once_its_slot_has_returned`). |
+| A `DEL` at the new leader, and then a `SET` at the old one | Has sent the `SET` first, and reloaded its map in between. The `SET` must not run. | Is two processes of one host with different maps, without any fault. The `SET` must run. |
+
+The default topology has neither, because its map never changes.
+
+**Tests.** `SlotOrderTest.PipelineWithAWriteIsForwardedInsteadOfRedirected`, `HeldWriteFollowsTheRetryOfItsPredecessor` and
+`test_pipeline_keeps_its_order_while_its_slot_arrives` fail without the fix. `ForwardedCommandDoesNotOvertakeARecentRedirect` and
+`test_client_with_an_old_map_misses_no_key_of_a_new_node` cover the two regressions. `test_command_does_not_overtake_a_redirected_one_of_its_pipeline` is the first row, and
+is expected to fail.

@@ -15,6 +15,9 @@ namespace {
 constexpr size_t kDefaultCount = 10;
 constexpr int64_t kMaxCount = 2048;  // Bounds the task that encodes a reply.
 
+// A client may have loaded its map, or scanned another node, this long before it has connected.
+constexpr Duration kMaxClientMapAge = std::chrono::hours(1);
+
 constexpr std::array<std::string_view, 5> kAbsentTypes = {"list", "set", "zset", "hash", "stream"};
 
 template <typename Integer>
@@ -88,7 +91,17 @@ void ExecuteScan(CommandCall& call) {
   if (core.GetMap().version == 0) return call.reply.AddError(kNoMapError);
   absl::StatusOr<ScanRequest> request = MakeRequest(cursor, options);
   if (!request.ok()) return call.reply.AddError("ERR " + std::string(request.status().message()));
-  if (core.GetNode().ForwardsCommands()) {
+  // A slot may have moved to a node that the client has already scanned, or does not know.
+  const SlotSet* const former_slots =
+      core.FindFormerSlots(connection.GetClient().connect_time - kMaxClientMapAge);
+  if (former_slots != nullptr) {
+    const SlotSet slots = *former_slots | *core.GetLedSlots();
+    size_t slot = request->slot;
+    while (slot < kSlotCount && !slots[slot]) ++slot;
+    if (slot == kSlotCount) return BeginReply(call.reply, 0, 0);
+    if (slot != request->slot) cursor = request->slot = slot;
+  }
+  if (former_slots != nullptr || core.GetNode().ForwardsCommands()) {
     const std::string cursor_text = std::to_string(cursor);
     const std::string count_text = std::to_string(options.count);
     const std::array<std::string_view, 5> arguments = {cursor_text, "count", count_text, "match",
@@ -96,7 +109,7 @@ void ExecuteScan(CommandCall& call) {
     return call.session.StartQuery(OperationType::kClusterScan, request->slot,
                                    Arguments(arguments).first(options.pattern ? 5 : 3));
   }
-  // A slot that moves could be behind the cursor of its new leader, and ahead of that of the old.
+  // The old leader of a slot that has moved may have restarted, and forgotten it.
   const uint64_t tag = core.GetScanPath().GetOrderId() + core.GetLedSlotsVersion();
   if (cursor != 0 && !CursorTable::HasTag(cursor, tag)) {
     return call.reply.AddError(

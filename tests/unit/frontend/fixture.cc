@@ -174,15 +174,13 @@ FakeNode& FrontendTest::GetPeerNode() {
 
 std::unique_ptr<FakeNode> FrontendTest::StartNode(simulation::Process& process, NodeId node,
                                                   const server::FrontendOptions& options) {
-  std::vector<io::RequestChannel*> request_channels;
-  if (options.resp_topology == server::RespTopology::kSingle) {
-    io::PeerNetwork& network = *networks_.emplace_back(
-        io::PeerNetwork::Create({.node = node, .listen_address = fmt::format("node{}:7001", node)},
-                                process.GetControlLoop(), process.GetServingLoops())
-            .value());
-    network.Start("test", 1);
-    request_channels = {&network.GetRequestChannel(0), &network.GetRequestChannel(1)};
-  }
+  io::PeerNetwork& network = *networks_.emplace_back(
+      io::PeerNetwork::Create({.node = node, .listen_address = fmt::format("node{}:7001", node)},
+                              process.GetControlLoop(), process.GetServingLoops())
+          .value());
+  network.Start("test", 1);
+  const std::vector request_channels = {&network.GetRequestChannel(0),
+                                        &network.GetRequestChannel(1)};
   auto fake_node = std::make_unique<FakeNode>(process.GetControlLoop(), process.GetServingLoops(),
                                               options, read_mode_, store_.get(), request_channels);
   fake_node->PublishMap(5, kPeerFirstSlot);

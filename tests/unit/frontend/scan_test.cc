@@ -114,9 +114,10 @@ TEST_F(ScanTest, RedirectsOrSkipsTheSlotOfAnotherLeader) {
   EXPECT_EQ(Connect().Execute({"SCAN", "0"}), "*2\r\n$1\r\n0\r\n*1\r\n$4\r\n{b}0\r\n");
   GetNode().SetRoute(kTag, RouteKind::kRedirect);
   GetNode().PublishMap(6, slot_);
-  EXPECT_EQ(Connect().Execute({"SCAN", "0"}), "*2\r\n$1\r\n0\r\n*0\r\n");
   client_.Send(EncodeScan(slot_));
   EXPECT_EQ(ReadPage(client_).status, KeyStatus::kMoved);
+  world_.RunFor(61min);  // Until then, SCAN also covers the node's former slots.
+  EXPECT_EQ(Connect().Execute({"SCAN", "0"}), "*2\r\n$1\r\n0\r\n*0\r\n");
 }
 
 TEST_F(ScanTest, FailsIfASlotOfItsMapHasAnotherLeader) {
