@@ -62,8 +62,10 @@ client exactly which writes have run, and it also protects a client whose resend
 | An independent model tester of the fix | Another redis-py client got errors for 42 s instead of hanging. The first script measured only latency, and passed. | The long pipeline used up the memory, so the node gave up finding the end of *every* redis-py pipeline. | It gives up only on a connection that holds or has more input. |
 | The simulator | A new connection's `READONLY` was refused. | The poll now went on after the wait had ended, and took a new connection for a pipeline that was 3 s late. | Such a connection has no pipeline. |
 
-**Still open.** A redis-py client whose own pipeline is refused, and which goes on sending without a pause of 200 ms, looks like one slow
-pipeline. It gets errors until the 45 s have passed.
+**A third, found by reading.** A redis-py client whose own pipeline was refused, and which went on sending without a pause of 200 ms, looked like one slow
+pipeline. It got errors until the 45 s had passed. The node now withholds the refusals, which are only a count, until the input has paused for 1 s. It then
+sends them and closes, so the client sends its next pipeline to another node. That delays those errors by 1 s, and a client that pauses for longer within its
+pipeline resends it. `RefusesNoLaterPipeline` fails without the fix.
 
 **Cost.** A stopping node accepts no new client, native ones included, from 1 s into such a wait.
 

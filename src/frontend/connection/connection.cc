@@ -29,6 +29,8 @@ constexpr size_t kMinBufferingBytes = 2 * io::Stream::kMaxReceiveBytes;
 constexpr Duration kDrainSheddingDelay = 3s;
 // It gives up a client that neither sends nor reads for this long after that.
 constexpr Duration kDrainProgressTimeout = 3s;
+// A refused pipeline of redis-py has ended once its input has paused for this long.
+constexpr Duration kRefusedPipelinePause = 1s;
 // An asynchronous client sends a new command for each error, and so never finishes.
 constexpr Duration kDrainTimeout = 6s;
 constexpr Duration kRedisPyDrainTimeout = 45s;
@@ -111,6 +113,11 @@ bool Connection::DrainPipeline(Duration drain_time) {
       shedder_.StartPermanently();
       flow_.ResumeForShedding();
     }
+  }
+  if (IsWithholdingRefusals() && is_awaiting_input_ && session_->IsBetweenRequests() &&
+      core_.GetLoop().GetTime() >= arrival_time_ + kRefusedPipelinePause &&
+      !stream_->QueryDelivery().has_unread_input) {
+    CloseAfterReplies();
   }
   const size_t unsent_count = shedder_.GetRefusalCount() + stream_->GetOutputBytes();
   if (!shedder_.IsPermanent() && (unsent_count == 0 || !has_pipeline_write_)) {
@@ -197,7 +204,8 @@ void Connection::Advance() {
   if (must_close_) Close();
   if (state_ == State::kOpen || state_ == State::kClosing) {
     if (GetStall() == Stall::kBacklog || GetStall() == Stall::kMemory) FlushResults();
-    if (shedder_.HasRefusals() && operation_count_ == 0 && stream_->GetOutputBytes() == 0) {
+    if (shedder_.HasRefusals() && operation_count_ == 0 && stream_->GetOutputBytes() == 0 &&
+        !IsWithholdingRefusals()) {
       if (!session_->HasPartialReply()) shedder_.WriteRefusals(*stream_);
       // No error may follow a truncated reply.
       if (session_->HasPartialReply() && state_ == State::kClosing) shedder_ = {};

@@ -128,6 +128,10 @@ class Connection final : public RequestContext, private io::StreamHandler {
   size_t AcceptTunnel();
 
   bool HasSentAllReplies() const { return HasAnsweredAllInput() && stream_->GetOutputBytes() == 0; }
+  // Without replies, redis-py sends no later pipeline, which a stopping node would refuse too.
+  bool IsWithholdingRefusals() const {
+    return shedder_.IsPermanent() && shedder_.HasRefusals() && client_.IsRedisPy() && IsOpen();
+  }
   // Sets `is_drained_` if no more input belongs to the current pipeline.
   void FindPipelineEnd(Duration drain_time);
   // Returns whether the end of the pipeline is known without Buffering while the node stops.

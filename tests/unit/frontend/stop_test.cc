@@ -47,6 +47,16 @@ TEST_F(StopTest, AnswersEveryCommandOfASlowPipeline) {
   EXPECT_TRUE(world_.RunUntil([&] { return has_stopped_; }, 1s));
 }
 
+TEST_F(StopTest, RefusesNoLaterPipeline) {
+  StopDuringPipeline();
+  SendSlowly(4s);
+  for (size_t index = 0; index < write_count_; ++index) loader_->ReadReply();
+  loader_->Send("SET a 2\r\n");
+  world_.RunFor(100ms);
+  EXPECT_FALSE(loader_->HasInput());
+  EXPECT_TRUE(world_.RunUntil([&] { return has_stopped_; }, 1s));
+}
+
 TEST_F(StopTest, OtherRespClientsNeedNotAwaitThePipeline) {
   TestClient& writer = Connect();
   TestClient& idle_client = Connect();
