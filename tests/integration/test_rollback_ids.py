@@ -6,7 +6,7 @@ import numpy
 import pytest
 
 from harness.bulk import connect_native_client, import_client_package
-from harness.catalog import begin_job, create_tables
+from harness.catalog import begin_job, create_tables, encode_row_key, query_catalog
 
 ETCD_INDEX = 3
 
@@ -50,3 +50,14 @@ def test_restore_skips_the_ids_that_follow_those_of_its_dump(cluster, other_clus
         other_cluster.run_cli("restore", tmp_path / "all.dump")
         assert client.open_table("saved").version == saved_id
         assert client.create_table("other", "int8", 1).version > saved_id + 1
+
+
+def test_restores_of_a_key_with_the_highest_table_id_skip_to_different_ids(cluster, other_cluster,
+                                                                           tmp_path):
+    cluster.create(cores=1)
+    other_cluster.create(cores=1)
+    cluster.connect_to_node().set(encode_row_key(2**41 - 1, 0), "ordinary")
+    cluster.run_cli("dump", tmp_path / "all.dump")
+    for target in cluster, other_cluster:
+        target.run_cli("restore", tmp_path / "all.dump", "--merge")
+    assert query_catalog(cluster).last_table_id != query_catalog(other_cluster).last_table_id

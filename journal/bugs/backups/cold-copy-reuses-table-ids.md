@@ -8,6 +8,8 @@
 
 **A tester of the fix** restored a dump of the discarded history. That raised the last ID to the dump's, above the gap, so the next ID was again a discarded one. A restore of the cluster now adds a gap of its own (`test_restore_skips_the_ids_that_follow_those_of_its_dump`).
 
+**Another tester's reading** showed that the catalog's limit for requested IDs cancelled that gap. One ordinary key that resembles a row of a high ID suffices. The gap then ends below the limit (`test_restores_of_a_key_with_the_highest_table_id_skip_to_different_ids`).
+
 **Rejected.** A larger gap makes a collision rarer, but the ranges in which a raw key counts as a row must span the gaps, and random 16-byte keys fall into them.
 
 **Cost.** Two histories that create `n` tables together collide with a probability of about `n` in a million. The range of recently forgotten IDs grows from 2^16 to 2^22, which a random key meets with a probability of 2^-42. The IDs last for about three million controller processes. An old handle whose ID is above the new ones times out instead of getting `TableDroppedError`.

@@ -154,6 +154,10 @@ class RestoreRun {
     for (const protocol::AddTables::Table& table : input_.GetTables()) {
       table_id = std::max(table_id, table.preferred_id);
     }
+    // An ordinary key can resemble a row of any ID. The catalog's limit must not cancel the gap.
+    if (table_id > protocol::kMaxRequestedId) {
+      table_id = protocol::kMaxRequestedId - protocol::kMaxTableIdGap;
+    }
     return table_id == 0 ? 0 : table_id + client_.CreateWriteId().nonce % protocol::kMaxTableIdGap;
   }
 

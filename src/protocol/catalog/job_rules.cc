@@ -277,8 +277,6 @@ CommandResult ExecuteCommand(const BeginJob& command, Catalog& catalog) {
 CommandResult ExecuteCommand(const AddTables& command, Catalog& catalog) {
   const JobRecord* const job = catalog.FindJob(command.token);
   if (job == nullptr || job->table_id != 0) return RefuseAsSuperseded();
-  // A dump must not use up the cluster's IDs.
-  constexpr TableId kMaxRequestedId = kMaxTableId / 4 * 3;
   if (command.tables.empty())
     catalog.RaiseLastTableId(std::min(command.min_last_table_id, kMaxRequestedId));
   // Without a request, the batch may be one of 0.4.0.

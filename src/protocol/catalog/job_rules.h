@@ -15,6 +15,8 @@ inline constexpr size_t kMaxJobNameBytes = 512;
 // At this limit, a new job ends the oldest import into a live table, or else is refused.
 // It is twice as high beside a restore of over 256 parts, whose jobs alone can exceed it.
 inline constexpr size_t kMaxEncodedJobBytes = 256 * kKiB;
+// AddTables raises the last table ID no further, so that a dump does not use up the cluster's IDs.
+inline constexpr TableId kMaxRequestedId = kMaxTableId / 4 * 3;
 
 inline constexpr std::string_view kSupersededMessage =
     "another run has taken over, or the table was dropped; this run stops";
