@@ -1,18 +1,18 @@
-// Usage: node dead_primary_order.js PACKAGE PORT. For each line of input, a cluster client with
+// Usage: node dead_primary_order.js PACKAGE PORT... For each line of input, a cluster client with
 // default options sends SET, GET and DEL of many keys without waiting in between, and prints the
 // errors and the wrong sequences of replies. It is idle otherwise. When the input ends, ioredis
 // prints the number of its primaries.
 const { createInterface } = require("node:readline");
 
 const KEY_COUNT = 100;
-const [packageName, port] = process.argv.slice(2);
+const [packageName, ...ports] = process.argv.slice(2);
 const library = require(packageName);
-const address = { host: "127.0.0.1", port: Number(port) };
+const addresses = ports.map((port) => ({ host: "127.0.0.1", port: Number(port) }));
 
 // Each of these returns a function that sends the three commands for a key.
 
 async function connectIoredis() {
-  const client = new library.Cluster([address]).on("error", () => {});
+  const client = new library.Cluster(addresses).on("error", () => {});
   process.on("exit", () => console.log(client.nodes("master").length));
   return (key) => Promise.all([client.set(key, "value"), client.get(key), client.del(key)]);
 }
@@ -20,7 +20,7 @@ async function connectIoredis() {
 async function connectGlide() {
   library.Logger.setLoggerConfig("off");
   const client = await library.GlideClusterClient.createClient({
-    addresses: [address],
+    addresses,
     requestTimeout: 20000,
     advancedConfiguration: { connectionTimeout: 20000 },
   });

@@ -9,15 +9,21 @@ from test_pipeline_order import DIRECTORY, fetch_report
 EMPTY_REPORT = {"errors": [], "wrong_sequences": []}
 
 
+def start_client(cluster, name, seed_nodes):
+    process = cluster.programs.start_process(
+        "node", DIRECTORY / "dead_primary_order.js", name,
+        *(cluster.base_port + node for node in seed_nodes),
+        environment={"NODE_PATH": str(REPOSITORY / "build/clients/node_modules")})
+    assert fetch_report(process) == EMPTY_REPORT
+    return process
+
+
 def start_client_and_kill_its_primary(cluster, name):
     """Returns the client's process and the ID of the dead node."""
     cluster.create()
     cluster.wait_until_settled()
     primary = cluster.find_primary()
-    process = cluster.programs.start_process(
-        "node", DIRECTORY / "dead_primary_order.js", name, cluster.base_port + primary,
-        environment={"NODE_PATH": str(REPOSITORY / "build/clients/node_modules")})
-    assert fetch_report(process) == EMPTY_REPORT
+    process = start_client(cluster, name, [primary])
     cluster.seed = cluster.get_address((primary + 1) % 3)
     cluster.kill_processes(primary)
     wait_until(lambda: cluster.get_cluster_status()["nodes"][primary]["leaders"] == 0)
@@ -44,3 +50,24 @@ def test_ioredis_has_a_primary_to_scan(cluster, name):
     primary_count = int(process.communicate(timeout=TIMEOUT_SECONDS)[0])
     with expect_known_bug():
         assert primary_count == 1
+
+
+@pytest.mark.parametrize("seed_count", [
+    pytest.param(1, marks=mark_known_bug("the client knows only the two nodes that have left")),
+    3,
+])
+def test_ioredis_survives_the_removal_of_its_primary_and_its_replica(cluster, seed_count):
+    cluster.create(nodes=5, cores=1)
+    cluster.wait_until_settled()
+    [(_, _, *members)] = cluster.connect_to_node().execute_command("CLUSTER", "SLOTS")
+    nodes = [member[1] - cluster.base_port for member in members]
+    cluster.seed = cluster.get_address(nodes[2])
+    process = start_client(cluster, "ioredis5", nodes[:seed_count])
+    for node in nodes[:2]:
+        assert fetch_report(process) == EMPTY_REPORT
+        cluster.run_cli("cluster", "drain", "--node", node)
+        cluster.wait_until_settled()
+        cluster.kill_processes(node)
+        wait_until(lambda: cluster.get_cluster_status()["nodes"][node]["state"] == "down")
+    with expect_known_bug(match="the client is stuck"):
+        assert fetch_report(process, 5 if seed_count == 1 else TIMEOUT_SECONDS) == EMPTY_REPORT

@@ -27,10 +27,10 @@ COMMANDS = {
 EMPTY_REPORT = {"errors": [], "wrong_sequences": [], "incomplete_scans": []}
 
 
-def fetch_report(process):
+def fetch_report(process, timeout_seconds=TIMEOUT_SECONDS):
     process.stdin.write(b"\n")
     process.stdin.flush()
-    assert select.select([process.stdout], [], [], TIMEOUT_SECONDS)[0], "the client is stuck"
+    assert select.select([process.stdout], [], [], timeout_seconds)[0], "the client is stuck"
     line = process.stdout.readline()
     assert line, process.stderr.read().decode()
     return json.loads(line)

@@ -27,7 +27,9 @@ same code; 6.2 reloads its map instead.
 | No replica | A client whose only seed is its primary could not fail over. |
 
 **Cost.** If both nodes are gone before the client reloads its map, it depends on its seeds. With five nodes as seeds, glide survived that without a
-wrong sequence.
+wrong sequence. An independent model tester of the fix showed the other case: with its primary as its only seed, ioredis 5 hangs once both nodes have left, however far
+apart. That took three nodes before. The fix stays, since it trades a wrong answer after one fault for an outage after two.
+`test_ioredis_survives_the_removal_of_its_primary_and_its_replica` is expected to fail with one seed.
 
 **Tests.** `test_commands_keep_their_order_without_the_primary` fails without the fix, for both clients. `test_pipelines_keep_their_order_while_slots_move`
 lost its mark, and passed 21 of 21 runs with seven copies on four processors. A busy glide client also kept its order through six stops and six kills.
