@@ -6,10 +6,11 @@ import time
 import pytest
 
 from harness.known_bugs import expect_known_bug, mark_known_bug
+from harness.programs import wait_until
 from test_long_pipelines import (KEYS, WRITES, connect_to_node, kill_receiver, lose_pipeline,
                                  observer, reset_connection, restart_all_nodes, run_pipeline,
                                  send_in_pieces)
-from test_lost_replies import OBSERVER, OK, RECEIVER, REFUSAL
+from test_lost_replies import OBSERVER, OK, RECEIVER, REFUSAL, execute_command, execute_once
 
 __all__ = ["observer"]
 
@@ -121,6 +122,26 @@ def test_new_and_repeated_writes_succeed_after_the_loss(cluster, observer):
     with connect_to_node(cluster, OBSERVER) as (connection, reader):
         assert set(send_in_pieces(connection, reader, WRITES[:10])) == {REFUSAL}
         assert set(send_in_pieces(connection, reader, WRITES[:10])) == {OK}
+
+
+def test_write_may_be_repeated_on_a_new_connection_after_its_refusal(cluster, observer):
+    lose_second_pipeline(cluster, observer, reset_connection)
+    assert execute_once(cluster, b"SET", KEYS[0], b"value") == REFUSAL
+    deadline = time.monotonic() + 30  # The series itself expires after 60 s.
+    wait_until(lambda: execute_once(cluster, b"SET", KEYS[0], b"value") == OK)
+    assert time.monotonic() < deadline
+
+
+def test_awaited_reads_end_a_series(cluster, observer):
+    write = (b"SET", b"key", bytes(1000))
+    with cluster.open_socket(RECEIVER) as connection:
+        assert execute_command(connection, *write) == OK
+        for _ in range(20):
+            time.sleep(0.3)
+            assert execute_command(connection, b"EXISTS", b"key") == b":1\r\n"
+        reset_connection(cluster, connection)
+    assert observer.delete("key") == 1
+    assert execute_once(cluster, *write) == OK
 
 
 def test_writes_of_an_open_or_closed_connection_may_be_repeated(cluster, observer):

@@ -25,10 +25,10 @@ It now chooses the second, and keeps the refusals rare.
 |---|---|
 | `kSeriesFlag` | The receiving core marks every write in or after a piece of 512 bytes or more. |
 | `WriteSketch` | Every replica adds those to a Bloom filter as they arrive, for 60 s at least. Overload raises its false matches, and never causes a miss. |
-| `OriginSeries` | A connection remembers only that it has such writes. That is never evicted: beyond 2,048 idle connections per core, the rest count as one lost connection. |
+| `OriginSeries` | A connection remembers only that it has such writes. Beyond 2,048 idle connections per core, the shortest series of open ones are dropped. |
 | `VisitSeriesMatches()` | A write that matches the filter is refused if such a connection of its address is lost. |
 | `kNewWriteFlag` | A resend consists of old writes. After one new write, a connection skips the filter, so a false match costs errors only until the first miss. One fingerprint in 128 has emptier blocks, so that a miss comes even at saturation. |
-| `IsRepeatedByItsConnection()` | A filter cannot forget a write after its refusal, so a repetition in a later pipeline of the same connection runs. It proves nothing about other writes. |
+| `IsDeliberateRepetition()` | A filter cannot forget a write after its refusal, so a repetition in a later pipeline of the same connection runs, as does one after that has closed. It proves nothing about other writes. |
 | `OriginCollector`, `kSettledWrite` | A restart refills the filter from the replay window. Copies and the log carry the settled records that are still in the table. |
 
 The tracked starts stay, because they need no memory per write, and so outlast any move, restart or duration.
@@ -43,13 +43,20 @@ The tracked starts stay, because they need no memory per write, and so outlast a
 | Apply the filter to connections that have had new writes too | After a crash, every constant command of that host, such as the `DEL` of a lock, would fail for 60 s. |
 | Mark the writes of short exchanges too | The same, for clients that open a connection per command. |
 
-**Cost.** A quarter of the origin table's memory, which the records' estimate had left unused; 8 bytes per forwarded write and per report. In one
+**Cost.** A quarter of the origin table's memory, which the records' estimate had left unused; 8 bytes per forwarded write, and 16 per report. In one
 alternating run of `redis-benchmark` on three nodes of 512 MiB, pipelined `SET`s went from 52,400 to 48,100 per second, single ones of 600 bytes
 from 12,500 to 14,700. For 60 s after a connection is lost, a new connection of that address gets `UNKNOWNOUTCOME` for a write of the series that
 it repeats on purpose, and for false matches. After 50,000 writes on nodes of 64 MiB, ten new connections got 4 errors in 10,000 writes, and none
 on nodes of 512 MiB. A graceful stop counts as a loss.
 
-**Still open.** The last three options are the remaining gaps. A resend from an untracked start is applied if it follows a new write on its
+**Two regressions of the first version.** An independent model tester of the fix found both within minutes.
+
+| Trigger | Result | Cause | Fix |
+|---|---|---|---|
+| An idle connection with one old `SET` of 1,000 bytes is reset. | Short-lived connections of that address could repeat none of their own writes for 60 s. | The filter did not say whose write had matched, only a write ended a series, and a refusal used nothing up. | The filter also has each write with its connection, which doubles its load. Awaited reads end a series. The refusal on a connection that has closed lets the repetition run. |
+| 6,000 open connections each repeat one such `SET`. | Nearly all were refused, without a fault. | The series that did not fit counted as one lost connection, so that none would be forgotten. | The shortest are dropped. Asking each receiving core whether it has lost any connection would keep both properties, and was not built. |
+
+**Still open.** That limit and the last three options are the remaining gaps. A resend from an untracked start is applied if it follows a new write on its
 connection, repeats a write within itself, comes from another address, was first sent in pieces of under 512 bytes or over 60 s ago, or exceeds what a copy or
 the replay window holds. Each is the trade-off of the proof, decided for the new write because it would otherwise fail in plain use.
 

@@ -249,6 +249,9 @@ void DeliveryTracker::UpdateReport(Writer& writer) const {
     report.liveness = unanswered == nullptr ? ClientLiveness::kClosing : ClientLiveness::kHungUp;
   }
 
+  writer.series_sequence = writer.connection->GetClient().pipeline_pause == Duration::max()
+                               ? writer.last_sequence + 1
+                               : writer.pipelines.GetSeriesSequence();
   if (report.liveness == ClientLiveness::kOpen && connection.HasAnsweredAllInput() &&
       !state.has_unread_input && state.pending_bytes == 0 &&
       ToNs(state.input_idle_time) >= kReadTimeNs &&

@@ -53,13 +53,14 @@ class DeliveryTracker final : public replication::DeliveryReporter {
   // Sequences and times are as in replication::DeliveryReport.
   struct Writer {
     replication::ConnectionReport BuildReport() const {
-      return {report, pipelines.BuildReports(), pipelines.GetWriteCount()};
+      return {report, pipelines.BuildReports(), pipelines.GetWriteCount(), series_sequence};
     }
 
     Connection* connection = nullptr;  // Null while it moves to this core.
     replication::DeliveryReport report;
     PipelineHistory pipelines;
     uint64_t last_sequence = 0;
+    uint64_t series_sequence = 0;
     // The replies through `sent_sequence` are acknowledged once `sent_offset` bytes are.
     uint64_t sent_sequence = 0;
     uint64_t sent_offset = 0;

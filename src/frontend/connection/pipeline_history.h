@@ -19,6 +19,7 @@ class PipelineHistory {
   void SkipCommands(size_t count) { write_count_ += count; }
   // The client has all replies and sends nothing, so it is not between two pieces of a pipeline.
   void RecordIdleClient() { is_idle_ = true; }
+  uint64_t GetSeriesSequence() const { return starts_.back().sequence; }
   uint32_t GetWriteCount() const { return write_count_; }
   replication::PipelineReports BuildReports() const;
 

@@ -65,8 +65,9 @@ struct PipelineReport {
 using PipelineReports = std::array<PipelineReport, 4>;
 
 struct ConnectionReport : DeliveryReport {
-  PipelineReports pipelines{};  // All zero if the reporter has forgotten the connection.
-  uint64_t write_count = 0;     // The protocol::WritePosition::index of its next write.
+  PipelineReports pipelines{};   // All zero if the reporter has forgotten the connection.
+  uint64_t write_count = 0;      // The protocol::WritePosition::index of its next write.
+  uint64_t series_sequence = 0;  // The client has awaited a reply after the writes before it.
 };
 
 // The frontend of one core. Threads: that core.

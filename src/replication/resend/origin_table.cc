@@ -16,6 +16,7 @@ constexpr size_t kMaxLinearStepCount = 4;
 // The writes in flight of many connections can exceed a small table, and a summary would make them
 // wait for each other. So up to this many records and connections fit beside each other.
 constexpr size_t kMaxBurstCount = 4096;
+constexpr size_t kMaxRefusalSearchCount = 64;
 constexpr size_t kSweepCountPerStep = 128;
 constexpr Duration kExpirySweepInterval = std::chrono::seconds(10);
 constexpr Duration kMaxResendPause = std::chrono::seconds(10);  // Between two writes of one core.
@@ -23,8 +24,6 @@ constexpr Duration kMaxResendPause = std::chrono::seconds(10);  // Between two w
 constexpr uint32_t kProtectedRecordCount = 16;
 // A pool can pass on a connection that has been idle for this long, for a resend.
 constexpr Duration kNewWriteLifetime = std::chrono::seconds(1);
-// This connection stands for the series that did not fit. It counts as lost.
-constexpr WriteOrigin kMergedSeriesOrigin{.connection_id = UINT64_MAX, .node = kNoNode};
 // The bits of a summary's fingerprint that hold its age in ms. A summary of a lost connection also
 // refuses new writes, so a copy or a restart must not renew it.
 constexpr uint64_t kSummaryAgeMask = UINT16_MAX;
@@ -59,10 +58,16 @@ bool IsIndexBefore(uint32_t index, uint32_t other) {
   return static_cast<int32_t>(index - other) < 0;
 }
 
-void ExtendSeries(OriginSeries& series, const OriginSeries& other) {
-  series.first_sequence = std::min(series.first_sequence, other.first_sequence);
-  series.last_sequence = std::max(series.last_sequence, other.last_sequence);
-  series.time = std::max(series.time, other.time);
+void ExtendSeries(OriginSeries& series, uint64_t first_sequence, uint64_t last_sequence,
+                  Instant now) {
+  series.first_sequence = std::min(series.first_sequence, first_sequence);
+  series.last_sequence = std::max(series.last_sequence, last_sequence);
+  series.time = now;
+}
+
+// The WriteSketch has each write twice: by its fingerprint, and by this key.
+uint64_t ComputeSketchKey(uint64_t fingerprint, uint64_t connection_id) {
+  return ComputeChecksum(AsBytes(fingerprint), connection_id);
 }
 
 // Returns a summary for any connection and address. Its ID is new, so no settlement covers it.
@@ -107,7 +112,7 @@ OriginTable::OriginTable(size_t memory_bytes)
       sketch_(memory_bytes / 4, kMinResendWindow, kResendWindow) {}
 
 size_t OriginTable::GetMaxUsage() const {
-  return capacity_ + kConnectionCost * (std::min(capacity_, kMaxBurstCount) + 2) +
+  return capacity_ + kConnectionCost * (std::min(capacity_, kMaxBurstCount) + 1) +
          (kPipelineCost + kConnectionCost) * pipelines_.GetCapacity();
 }
 
@@ -193,11 +198,14 @@ void OriginTable::AddRecord(const WriteOrigin& origin, Record record, Instant no
 
 void OriginTable::AddSeriesWrite(const WriteOrigin& origin, Instant now) {
   if ((origin.flags & protocol::kSeriesFlag) == 0) return;
-  sketch_.AddFingerprint(origin.fingerprint & ~WriteOrigin::kNoEffectBit, now);
-  const bool has_room = HasRoomForConnection(origin.connection_id);
-  OriginConnection& connection = GetConnection(has_room ? origin : kMergedSeriesOrigin);
-  const bool is_settled = !has_room || origin.kind == OriginKind::kSettledWrite;
-  ExtendSeries(connection.series, {is_settled ? 0 : origin.sequence, origin.sequence, now});
+  if (!HasRoomForConnection(origin.connection_id)) return;
+  const uint64_t fingerprint = origin.fingerprint & ~WriteOrigin::kNoEffectBit;
+  sketch_.AddFingerprint(fingerprint, now);
+  sketch_.AddFingerprint(ComputeSketchKey(fingerprint, origin.connection_id), now);
+  OriginConnection& connection = GetConnection(origin);
+  const bool is_settled = origin.kind == OriginKind::kSettledWrite;
+  ExtendSeries(connection.series, is_settled ? 0 : origin.sequence, origin.sequence, now);
+  ++connection.series.write_count;
   connection.write_time = now;
 }
 
@@ -217,8 +225,7 @@ void OriginTable::ExpireSeries(Instant now) {
            !connection.HasSummary() && pipelines_.GetPipelines(connection.id).empty();
   };
   const Duration window = series_only_count_ > max_count / 4 * 3 ? kMinResendWindow : kResendWindow;
-  series_only_count_ = 0;
-  OriginSeries merged;
+  std::vector<OriginConnection*> idle_connections;
   bool has_series = false;
   for (auto& [id, connection] : connections_) {
     if (connection.liveness == ClientLiveness::kClosed ||
@@ -227,17 +234,21 @@ void OriginTable::ExpireSeries(Instant now) {
       FinishSeries(connection);
     }
     has_series |= !connection.series.IsEmpty();
-    if (!has_only_series(connection)) continue;
-    if (series_only_count_ < max_count || id == kMergedSeriesOrigin.connection_id) {
-      ++series_only_count_;
-    } else {
-      ExtendSeries(merged, {0, 1, std::exchange(connection.series, {}).time});
-    }
+    if (has_only_series(connection)) idle_connections.push_back(&connection);
   }
-  if (!merged.IsEmpty()) {
-    OriginConnection& connection = GetConnection(kMergedSeriesOrigin);
-    ExtendSeries(connection.series, merged);
-    connection.write_time = now;
+  series_only_count_ = std::min(idle_connections.size(), max_count);
+  if (idle_connections.size() > max_count) {
+    // Without its entry, nothing would show the loss of a connection. To count it as lost would
+    // refuse writes without any fault.
+    std::ranges::nth_element(idle_connections, idle_connections.begin() + max_count, std::greater(),
+                             [](const OriginConnection* connection) {
+                               return std::tuple(connection->HasEnded(),
+                                                 connection->series.write_count,
+                                                 connection->write_time, connection->id);
+                             });
+    for (OriginConnection* const connection : std::span(idle_connections).subspan(max_count)) {
+      connection->series = {};
+    }
   }
   has_series ? sketch_.DropOldFingerprints(now) : sketch_.Clear();
 }
@@ -261,13 +272,14 @@ void OriginTable::VisitSeriesMatches(const WriteOrigin& origin,
     return;
   }
   for (auto& [id, other] : connections_) {
-    const bool is_match = id == origin.connection_id
-                              ? is_resending
-                              : other.series.first_sequence <= other.settled_sequence &&
-                                    !other.series.IsEmpty() &&
-                                    other.liveness != ClientLiveness::kClosed &&
-                                    (!IsForeign(origin, other) || other.reporter.node == kNoNode) &&
-                                    new_write_time < other.write_time - kNewWriteLifetime;
+    const bool is_match =
+        id == origin.connection_id
+            ? is_resending
+            : !other.series.IsEmpty() && other.series.first_sequence <= other.settled_sequence &&
+                  other.liveness != ClientLiveness::kClosed && !IsForeign(origin, other) &&
+                  new_write_time < other.write_time - kNewWriteLifetime &&
+                  (other.series.is_inherited ||
+                   sketch_.MayContain(ComputeSketchKey(origin.fingerprint, id)));
     // With this sequence, a refusal gets a record.
     if (is_match && !visit({.connection = other,
                             .fingerprint = origin.GetCommandHash(),
@@ -278,13 +290,24 @@ void OriginTable::VisitSeriesMatches(const WriteOrigin& origin,
   }
 }
 
-bool OriginTable::IsRepeatedByItsConnection(const WriteOrigin& origin,
-                                            const protocol::WritePosition& position) const {
+bool OriginTable::IsDeliberateRepetition(const WriteOrigin& origin,
+                                         const protocol::WritePosition& position) const {
   return std::ranges::any_of(std::array{uint64_t{0}, WriteOrigin::kNoEffectBit}, [&](uint64_t bit) {
-    const Record first{origin.GetCommandHash() | bit, origin.connection_id};
-    const auto record = records_.lower_bound(first);
-    return record != records_.end() &&
-           *record < Record{first.fingerprint, first.connection_id, position.pipeline_sequence};
+    const uint64_t fingerprint = origin.GetCommandHash() | bit;
+    const auto own = records_.lower_bound({fingerprint, origin.connection_id});
+    if (own != records_.end() &&
+        *own < Record{fingerprint, origin.connection_id, position.pipeline_sequence}) {
+      return true;
+    }
+    auto record = records_.lower_bound({fingerprint});
+    for (size_t count = 0; count < kMaxRefusalSearchCount && record != records_.end() &&
+                           record->fingerprint == fingerprint;
+         ++count, ++record) {
+      if (record->is_refusal == 0) continue;
+      const OriginConnection& other = connections_.at(record->connection_id);
+      if (other.liveness == ClientLiveness::kClosed && !IsForeign(origin, other)) return true;
+    }
+    return false;
   });
 }
 
@@ -314,7 +337,7 @@ void OriginTable::ApplyPipelines(OriginConnection& connection, const ConnectionR
     series.resend_deadline = Instant::min();
   }
   // The client has awaited a reply after the series, and gone on.
-  if (series.last_sequence < std::min(report.pipelines.back().sequence, report.consumed_sequence) &&
+  if (series.last_sequence < std::min(report.series_sequence, report.consumed_sequence) &&
       now >= series.resend_deadline) {
     FinishSeries(connection);
   }
@@ -408,7 +431,9 @@ void OriginTable::ClaimPipelines(const WriteOrigin& origin, const protocol::Writ
     }
     pipelines_.AddPipeline(origin.connection_id, claim);
     OriginConnection& claimant = GetConnection(origin);
-    ExtendSeries(claimant.series, {0, origin.sequence, now});
+    ExtendSeries(claimant.series, 0, origin.sequence, now);
+    claimant.series.write_count += claim.write_count;
+    claimant.series.is_inherited = true;
     claimant.series.resend_end_index = claim.resend_index.value_or(0) + claim.write_count;
     claimant.series.resend_deadline = now + kMinResendWindow;
     claimant.write_time = now;
@@ -799,9 +824,12 @@ void OriginTable::SweepRecords(size_t count, Instant now) {
     if (now - record->GetTime(now) > (is_nearly_full ? kMinResendWindow : kResendWindow)) {
       Settle(connection, record->sequence);
     }
-    // A sketch cannot be copied, so the records of a series stay while there is room.
+    // While there is room, the records of a series stay for copies, and refusals for
+    // IsDeliberateRepetition().
+    const bool is_recent_refusal =
+        record->is_refusal != 0 && now - record->GetTime(now) < kMinResendWindow;
     if (record->sequence > connection.settled_sequence ||
-        (GetUsage() <= capacity_ / 4 && IsInUnfinishedSeries(*record))) {
+        (GetUsage() <= capacity_ / 4 && (is_recent_refusal || IsInUnfinishedSeries(*record)))) {
       ++record;
     } else {
       --connection.reference_count;

@@ -28,6 +28,8 @@ struct OriginSeries {
   uint64_t first_sequence = UINT64_MAX;
   uint64_t last_sequence = 0;
   Instant time;  // When the connection was last known to be open.
+  uint64_t write_count = 0;
+  bool is_inherited = false;  // The WriteSketch has some of its writes under another connection.
   // Set if the connection resends another one's pipeline, which ends before this write index. It
   // has then taken over that series.
   std::optional<uint32_t> resend_end_index;
@@ -140,9 +142,10 @@ class OriginTable {
   void VisitSeriesMatches(const protocol::WriteOrigin& origin,
                           const protocol::WritePosition& position, Instant now,
                           absl::FunctionRef<bool(const Match&)> visit);
-  // Returns whether an earlier pipeline of the write's own connection has an equal write.
-  bool IsRepeatedByItsConnection(const protocol::WriteOrigin& origin,
-                                 const protocol::WritePosition& position) const;
+  // Returns whether an equal write has had its reply in an earlier pipeline of the same connection,
+  // or its refusal on a connection of that address that has closed.
+  bool IsDeliberateRepetition(const protocol::WriteOrigin& origin,
+                              const protocol::WritePosition& position) const;
 
   // Both encode at most `max_bytes` of unsettled writes for AddOrigin(): those of `slot`, or those
   // of the slots of `includes_slot` that only log segments below `min_ordinal` hold. The latter are
@@ -180,7 +183,7 @@ class OriginTable {
   // Adds the write to `sketch_` and to the series of its connection.
   void AddSeriesWrite(const protocol::WriteOrigin& origin, Instant now);
   void FinishSeries(OriginConnection& connection);
-  // Drops the series that have expired, and merges those that exceed the table.
+  // Drops the series that have expired, and the shortest of those that exceed the table.
   void ExpireSeries(Instant now);
   void AddSummary(protocol::WriteOrigin origin, Instant now);
   void AddPipeline(const protocol::WriteOrigin& origin, Instant now);

@@ -94,7 +94,7 @@ WriteDecision ResendGuard::CheckWrite(Replica& replica, const WriteOperation& op
     core_.sweeps.ScheduleRetry(replica);  // The tick frees the index of the uncommitted keys.
     decision.has_effect = effect == WriteEffect::kChange || effect == WriteEffect::kRenewal;
     decision.is_new = effect == WriteEffect::kChange &&
-                      !table_.IsRepeatedByItsConnection(origin, operation.resp_position);
+                      !table_.IsDeliberateRepetition(origin, operation.resp_position);
     const Finding examined = ExamineWrite(operation, effect, /*stops_early=*/false, now);
     // Only here is `decision` current, and with it the type of a variable reply.
     const Finding finding =
@@ -155,7 +155,7 @@ ResendGuard::Finding ResendGuard::ExamineWrite(const WriteOperation& operation, 
   // The other matches come first, since a refusal uses them up. The sketch cannot forget a write,
   // so it lets a client repeat one that has had its reply.
   if (!is_done && finding.evidence < Evidence::kIncomplete &&
-      !table_.IsRepeatedByItsConnection(origin, operation.resp_position)) {
+      !table_.IsDeliberateRepetition(origin, operation.resp_position)) {
     table_.VisitSeriesMatches(origin, operation.resp_position, write.arrival_time, check_match);
   }
   if (finding.evidence == Evidence::kUnprobed && (has_probe || !HasVariableReply(operation)))

@@ -9,13 +9,13 @@
 namespace slotkv::replication {
 namespace {
 
-constexpr size_t kBitsPerFingerprint = 5;
+constexpr size_t kBitsPerFingerprint = 4;
 constexpr size_t kBitIndexWidth = 9;
 // One fingerprint of kSampleDivisor goes to the first 1/kSampleBlockDivisor of the blocks.
 constexpr uint64_t kSampleDivisor = 128;
 constexpr size_t kSampleBlockDivisor = 8;
-// With this many fingerprints per block, one of 100,000 others matches.
-constexpr size_t kCrowdedCountPerBlock = 8;
+// With this many fingerprints per block, one of 5,000 others matches.
+constexpr size_t kCrowdedCountPerBlock = 16;
 
 }  // namespace
 

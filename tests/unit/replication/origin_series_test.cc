@@ -110,7 +110,7 @@ TEST_F(OriginSeriesTest, EndsOnceTheClientHasAwaitedALaterReplyAlsoInTheLog) {
   ConnectionReport report{{kLostId, kOpen, 200, 200}};
   ApplyReport(report);
   EXPECT_EQ(CountMatches(1, 100), 100);
-  report.pipelines.back().sequence = 150;
+  report.series_sequence = 150;
   ApplyReport(report);
   RunFor({});
   EXPECT_EQ(CountMatches(1, 100), 0);
@@ -152,10 +152,19 @@ TEST_F(OriginSeriesTest, SurvivesARestartACopyAndTheEndOfItsSegment) {
   }
 }
 
-TEST_F(OriginSeriesTest, IdleConnectionsAreMergedAndDisplaceNoRecord) {
+TEST_F(OriginSeriesTest, DoesNotStandForTheWritesOfAClosedConnection) {
+  AddSeries(100);
+  AddSeries(100, 2, 100);
+  ApplyReport({{2, kClosed}});
+  EXPECT_EQ(CountMatches(101, 100), 0);
+}
+
+TEST_F(OriginSeriesTest, IdlePoolDisplacesNoLongerSeriesAndNoRecordAndIsNotLost) {
   constexpr uint64_t kConnectionCount = 6000;
-  for (uint64_t id = 1; id <= kConnectionCount; ++id) AddSeries(1, id, id - 1);
-  EXPECT_EQ(CountMatches(1, kConnectionCount), kConnectionCount);
+  AddSeries(100);
+  for (uint64_t id = 2; id <= kConnectionCount; ++id) AddSeries(1, id, 100 + id);
+  EXPECT_EQ(CountMatches(1, 100), 100);
+  for (const auto& [id, connection] : table_.GetConnections()) ASSERT_FALSE(connection.HasEnded());
   EXPECT_LT(table_.GetConnections().size(), kConnectionCount / 2);
   EXPECT_LE(table_.GetUsage(), table_.GetCapacity() / 3);
 }
