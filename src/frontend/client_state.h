@@ -34,9 +34,6 @@ struct ClientState {
   bool is_in_transaction = false;             // Between MULTI and EXEC or DISCARD.
   size_t pipeline_bytes = 0;                  // The consumed input of the current pipeline.
   Duration pipeline_pause = Duration::max();  // See Connection::TakePipelinePause().
-  // With RespTopology::kLeaders; see RespSession::DisableRedirects().
-  bool is_never_redirected = false;
-  Instant redirect_time = Instant::min();  // Of the last error that the client may retry.
   protocol::RespVersion resp_version = protocol::RespVersion::kResp2;
   std::string name;
   std::string library_name;

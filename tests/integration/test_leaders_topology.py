@@ -68,10 +68,7 @@ def test_leader_answers_every_pipeline_once_its_slot_has_returned(cluster):
     cluster.create(**SHARED_CLUSTER_SETTINGS)
     cluster.wait_until_settled()
     [key] = cluster.list_keys_of_leader(1, 1)
-    client = cluster.connect_to_node(0)
-    pipeline = client.pipeline(transaction=False)
-    with pytest.raises(redis.ResponseError, match="MOVED"):
-        client.get(key)  # The pipeline is then not forwarded.
+    pipeline = cluster.connect_to_node(0).pipeline(transaction=False)
     with pytest.raises(redis.ResponseError, match="MOVED"):
         pipeline.set(key, "redirected").get(key).execute()
     cluster.run_cli("cluster", "move-slots", "--slots", redis.crc.key_slot(key), "--to", 0)

@@ -34,13 +34,22 @@ def test_command_does_not_overtake_a_redirected_one_of_its_pipeline(cluster, key
         assert replies[1].startswith(b"-")
 
 
-def test_pipeline_keeps_its_order_while_its_slot_arrives(cluster, key):
-    with cluster.open_socket(0) as connection, connection.makefile("rb") as reader:
-        connection.sendall(encode_command(b"SET", key, b"value") + encode_command(b"EXISTS", key))
-        assert connection.recv(1, socket.MSG_PEEK)
-        move_key_to_first_node(cluster, key)
-        connection.sendall(encode_command(b"DEL", key))
-        assert [reader.readline() for _ in range(3)] == [b"+OK\r\n", b":1\r\n", b":1\r\n"]
+def test_cursor_of_an_earlier_process_misses_no_moved_slot(cluster, key):
+    keys = sorted(cluster.list_keys_of_leader(1, 100), key=redis.crc.key_slot)
+    client = cluster.connect_to_node(1)
+    for name in keys:
+        client.set(name, "value")
+    cursor, scanned_keys = client.scan(0, count=1)
+    move_key_to_first_node(cluster, keys[-1])
+    cluster.kill_processes(1)
+    cluster.run_local("start")
+    cluster.wait_until_settled()
+    move_key_to_first_node(cluster, cluster.list_keys_of_leader(1, 1)[0])
+    client = cluster.connect_to_node(1)
+    while cursor != 0:
+        cursor, page = client.scan(cursor)
+        scanned_keys += page
+    assert set(scanned_keys) == set(keys)
 
 
 def test_client_with_an_old_map_misses_no_key_of_a_new_node(cluster, key):

@@ -1,4 +1,4 @@
-# With redirects, a `DEL` overtook the `SET` before it
+# Open: with redirects, a `DEL` overtakes the `SET` before it
 
 **Found by** an independent model tester of the Redis protocol.
 
@@ -30,7 +30,7 @@ An independent model tester of the fix showed both on the real programs, and 0.4
 
 These need no race, so they are worse than the bug that was fixed. A next attempt should keep redirecting a slot once the connection has had `MOVED` for it, and never switch redis-py, which does not multiplex.
 
-## Second attempt
+## Second attempt, also undone
 
 **Fix.** A connection is forwarded for good once one of its writes overlaps another command, also within a pipeline that arrives at once. Two rules close
 the regressions of the first attempt.
@@ -42,8 +42,13 @@ the regressions of the first attempt.
 
 The tester's script left 273 of 646,892 keys before, and 0 of 517,569 and of 410,866 after.
 
-**Cost.** Such a connection takes one more hop for a moved slot until its client reloads the map, and gets `UNAVAILABLE` after 5 to 8 s in place of `TRYAGAIN` after 3 s.
-Connections that await each write, and pipelines of reads, are redirected as before.
+**Why it was undone.** An independent model tester of the fix restarted one node beside an idle ioredis client. From then on, 7 to 28 of 100 sequences of
+`SET`, `GET` and `DEL` were wrong, in a settled cluster. Without a connection to a slot's node, ioredis and valkey-glide send each command to a random node, and
+count on `MOVED` to repair their map. Those nodes now forwarded, so the map was never repaired, and two connections have no common order. That is worse than
+the bug, which lasts only as long as a move.
+
+So these clients need `MOVED` on a busy connection, and each `MOVED` changes their map while commands are in flight. Forwarding only a node's former slots would
+leave some redirects, but none once every node has led every slot. That was not built.
 
 ## What no node can close while it sends `MOVED`
 
@@ -54,7 +59,4 @@ Connections that await each write, and pipelines of reads, are redirected as bef
 
 The default topology has neither, because its map never changes.
 
-**Tests.** `SlotOrderTest.PipelineWithAWriteIsForwardedInsteadOfRedirected`, `HeldWriteFollowsTheRetryOfItsPredecessor` and
-`test_pipeline_keeps_its_order_while_its_slot_arrives` fail without the fix. `ForwardedCommandDoesNotOvertakeARecentRedirect` and
-`test_client_with_an_old_map_misses_no_key_of_a_new_node` cover the two regressions. `test_command_does_not_overtake_a_redirected_one_of_its_pipeline` is the first row, and
-is expected to fail.
+**Tests.** `bug_redirect_reorders_writes` and `test_command_does_not_overtake_a_redirected_one_of_its_pipeline`, which is the first row, are expected to fail.

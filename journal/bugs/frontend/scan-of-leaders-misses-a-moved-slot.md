@@ -16,7 +16,11 @@ finished, or to one that its map lacks. I took this for impossible, since the ol
 **Second fix.** It need not know, because `SCAN` may repeat keys. A node that has lost slots scans them too, by the forwarded scan of the default topology. That
 applies to every connection that is opened up to an hour after the loss.
 
-**Cost.** For that time, scans of all nodes return the moved keys twice, and each page takes a hop.
+**A regression of that fix.** An independent model tester restarted the old leader between two pages, and let it lose another slot. A forwarded cursor has no tag, so the
+new process accepted it, and 737 of 6,000 keys were missed. A process of under an hour that has lost slots now scans all slots
+(`test_cursor_of_an_earlier_process_misses_no_moved_slot`).
+
+**Cost.** For that time, scans of all nodes return the moved keys twice, or all keys once per such process, and each page takes a hop.
 
 **Still open.** The former slots are only in memory. A slot is missed if its old leader also restarts before its scan begins, or the client's map is over an hour
 older than its connection. After a restart, an old cursor passes with a probability of 1 in 32,768.

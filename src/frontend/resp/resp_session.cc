@@ -23,8 +23,6 @@ using protocol::RespWriter;
 using ParseResult = protocol::RespRequestParser::Result;
 
 constexpr std::string_view kAuthenticationError = "NOAUTH Authentication required.";
-// The client has retried a redirected command within this time.
-constexpr Duration kRedirectRetryTime = std::chrono::seconds(10);
 // Scratch space above this size is freed after use.
 constexpr size_t kMaxRetainedReplyBytes = 16 * kKiB;
 
@@ -98,14 +96,12 @@ bool FailRepeatedRead(Operation& operation) {
 RespSession::RespSession(Connection& connection)
     : connection_(connection),
       core_(connection.GetCore()),
-      forwards_commands_(core_.GetNode().ForwardsCommands() ||
-                         connection.GetClient().is_never_redirected) {}
+      forwards_commands_(core_.GetNode().ForwardsCommands()) {}
 
 size_t RespSession::ProcessInput(std::string_view input) {
   if (connection_.GetShedder().IsActive() || !detached_command_.empty()) [[unlikely]] {
     return ShedInput(input);
   }
-  if (!forwards_commands_ && order_.HasWrites()) DisableRedirects();
   protocol::RespCommand& command = core_.GetCommand();
   const ReadStage& stage = core_.GetReadPath().GetStage();
   size_t offset = 0;  // The staged commands begin here.
@@ -153,7 +149,6 @@ size_t RespSession::ProcessInput(std::string_view input) {
       }
       if (!connection_.GetFlowControl().AdmitStep(0)) break;
       command_input_ = input.substr(offset, command.size);
-      has_later_input_ = offset + command.size < input.size();
       if (!command.arguments.empty()) ExecuteCommand(command.arguments);
       if (connection_.GetStall() != Stall::kNone) break;
       connection_.AddWork(Connection::kItemWork);
@@ -240,8 +235,6 @@ void RespSession::OnOperationDone(Operation& operation) {
   if (IsRoutable(operation) && (multi_read_ != nullptr || !FailRepeatedRead(operation)) &&
       ShouldRoute(operation)) {
     GetRouter().HandleAttempt(operation, !HasTimedOutInput());
-  } else if (IsRoutable(operation) && IsInterruption(GetStatus(operation))) {
-    RecordRedirect();
   }
   if (operation.is_done && IsQuery(operation.type)) {
     ContinueQuery(static_cast<PendingRead&>(operation));
@@ -319,16 +312,6 @@ void RespSession::DiscardResults() {
     Operation& operation = operations_.Pop();
     if (operation.is_done || operation.is_queued) connection_.ReleaseOperation(operation);
   }
-}
-
-void RespSession::DisableRedirects() {
-  ClientState& client = connection_.GetClient();
-  if (client.redirect_time > connection_.GetSliceTime() - kRedirectRetryTime) return;
-  forwards_commands_ = client.is_never_redirected = true;
-}
-
-void RespSession::RecordRedirect() {
-  connection_.GetClient().redirect_time = core_.GetLoop().GetTime();
 }
 
 CommandRouter& RespSession::GetRouter() {
@@ -441,7 +424,6 @@ PendingWrite* RespSession::StartWrite(WriteRequest request) {
   WritePath& path = core_.GetWritePath();
   const SlotId slot = request.slot;
   core_.RecordKeyUse(connection_.GetClient());
-  if (!forwards_commands_ && (has_later_input_ || !operations_.IsEmpty())) DisableRedirects();
   request.is_forwarded = ShouldForward(slot, /*allows_follower=*/false);
   // A node that stops leaves the write unanswered, so that the client sends it to another.
   if ((forwards_commands_ && (connection_.IsDrained() || path.IsStopped())) ||
@@ -757,7 +739,6 @@ void RespSession::SendReply(const Operation& operation) {
 
 std::string RespSession::FormatSlotError(KeyStatus status, SlotId slot, NodeId leader) {
   const protocol::SlotMap& map = core_.GetMap();
-  if (status == KeyStatus::kMoved || status == KeyStatus::kUnavailable) RecordRedirect();
   if (status == KeyStatus::kMoved && map.FindNode(leader) != nullptr) {
     core_.GetStats().redirect_count.Add();
     const Address address = GetClientAddress(*map.FindNode(leader));

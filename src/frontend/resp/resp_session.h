@@ -86,10 +86,6 @@ class RespSession final : public Session {
   std::string CheckPermission(const CommandSpec& spec, Arguments arguments);
   void QueueOperation(Operation& operation);
 
-  // Call it if a write overlaps another command. A client retries a redirected command behind its
-  // later ones, so the connection is forwarded from then on, unless such a retry may be pending.
-  void DisableRedirects();
-  void RecordRedirect();
   CommandRouter& GetRouter();
   bool IsForwarding() const { return forwards_commands_ || multi_read_ != nullptr; }
   bool HasForwardedCommands(SlotId slot) const;
@@ -134,8 +130,7 @@ class RespSession final : public Session {
   std::string detached_command_;
   Operation detached_command_charge_;  // Only holds the memory.
   std::string_view command_input_;     // Of the current command.
-  bool has_later_input_ = false;       // Behind the current command.
-  bool forwards_commands_;
+  const bool forwards_commands_;
   uint32_t next_tag_ = 0;
   char sent_reply_type_ = 0;  // Of the first operation, after SendReplyType().
   size_t largest_write_bytes_ = 0;

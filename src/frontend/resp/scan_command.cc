@@ -92,9 +92,10 @@ void ExecuteScan(CommandCall& call) {
   absl::StatusOr<ScanRequest> request = MakeRequest(cursor, options);
   if (!request.ok()) return call.reply.AddError("ERR " + std::string(request.status().message()));
   // A slot may have moved to a node that the client has already scanned, or does not know.
-  const SlotSet* const former_slots =
-      core.FindFormerSlots(connection.GetClient().connect_time - kMaxClientMapAge);
-  if (former_slots != nullptr) {
+  const Instant min_time = connection.GetClient().connect_time - kMaxClientMapAge;
+  const SlotSet* const former_slots = core.FindFormerSlots(min_time);
+  // A forwarded cursor has no tag, so it may be from an earlier process with any former slots.
+  if (former_slots != nullptr && core.GetNode().start_time <= min_time) {
     const SlotSet slots = *former_slots | *core.GetLedSlots();
     size_t slot = request->slot;
     while (slot < kSlotCount && !slots[slot]) ++slot;

@@ -53,8 +53,6 @@ TEST_P(LeadersIsolationTest, WritesAndReadsOfUnavailableSlotsShareOneTimeout) {
     commands += RepeatString(fmt::format("SET {0} 1\r\nGET {0}\r\n", key), 2);
   }
   TestClient& client = Connect();
-  GetNode().SetRoute("foo", RouteKind::kRedirect);
-  EXPECT_THAT(client.Execute({"GET", "foo"}), StartsWith("-MOVED"));  // It is then not forwarded.
   client.Send(commands + "SET healthy 1\r\n");
   for (int index = 0; index < 16; ++index) EXPECT_THAT(client.ReadReply(), StartsWith("-TRYAGAIN"));
   EXPECT_EQ(client.ReadReply(), "+OK\r\n");

@@ -120,6 +120,15 @@ TEST_F(ScanTest, RedirectsOrSkipsTheSlotOfAnotherLeader) {
   EXPECT_EQ(Connect().Execute({"SCAN", "0"}), "*2\r\n$1\r\n0\r\n*0\r\n");
 }
 
+TEST_F(ScanTest, OldProcessCoversOnlyItsPresentAndFormerSlots) {
+  world_.RunFor(61min);
+  GetNode().PublishMap(6, slot_);
+  const std::string cursor = std::to_string(kPeerFirstSlot);
+  EXPECT_EQ(Connect().Execute({"SCAN", cursor}), "*2\r\n$1\r\n0\r\n*0\r\n");
+  AddKeys(1);  // The node still serves the slot that the map has taken from it.
+  EXPECT_THAT(ScanFromSlot(Connect()), testing::HasSubstr("{b}0"));
+}
+
 TEST_F(ScanTest, FailsIfASlotOfItsMapHasAnotherLeader) {
   AddKeys(1);
   GetNode().SetRoute(kTag, RouteKind::kRedirect);

@@ -24,7 +24,6 @@ class SlotOrderTest : public FrontendTest {
 TEST_F(SlotOrderTest, LeaderAnswersEveryCommandOnceTheSlotHasReturned) {
   GetNode().SetRoute("a", RouteKind::kRedirect);
   TestClient& client = Connect();
-  EXPECT_THAT(client.Execute({"GET", "a"}), StartsWith("-MOVED"));
   client.Send("PING\r\nSET a 1\r\nGET a\r\n");
   ExpectReplies(client, {"+PONG", "-MOVED", "-MOVED"});
   GetNode().SetRoute("a", RouteKind::kServe);
@@ -65,48 +64,10 @@ TEST_F(SlotOrderTest, FencesOfManyBatchConnectionsStayNearTheBudget) {
             2 * GetStatistic("mem_clients_limit") + kClientCount * 5 * int64_t{kKiB});
 }
 
-TEST_F(SlotOrderTest, PipelineWithAWriteIsForwardedInsteadOfRedirected) {
-  FakeNode& leader = GetPeerNode();
-  GetNode().SetRoute("a", RouteKind::kRedirect);
-  TestClient& client = Connect();
-  client.Send("SET a 1\r\nGET a\r\n");
-  ExpectReplies(client, {"+OK", EncodeBulk("1")});
-  EXPECT_EQ(client.Execute({"SET", "a", "2"}), "+OK\r\n");
-  EXPECT_EQ(leader.entries["a"].value, "2");
-}
-
-TEST_F(SlotOrderTest, ForwardedCommandDoesNotOvertakeARecentRedirect) {
-  FakeNode& leader = GetPeerNode();
-  GetNode().SetRoute("a", RouteKind::kRedirect);
-  TestClient& client = Connect();
-  client.Send("SET a 1\r\n");
-  world_.RunFor(1s);
-  client.Send("SET c 1\r\nDEL a\r\n");
-  ExpectReplies(client, {"-MOVED", "+OK", "-MOVED"});
-  world_.RunFor(10s);
-  client.Send("SET c 1\r\nGET c\r\n");
-  ExpectReplies(client, {"+OK", EncodeBulk("1")});
-  EXPECT_THAT(client.Execute({"SET", "a", "2"}), testing::Not(StartsWith("-MOVED")));
-  EXPECT_EQ(leader.entries["a"].value, "2");
-}
-
-TEST_F(SlotOrderTest, HeldWriteFollowsTheRetryOfItsPredecessor) {
-  GetNode().SetRoute("a", RouteKind::kHold);
-  world_.Schedule(3500ms, [this] { GetNode().SetRoute("a", RouteKind::kServe); });
-  TestClient& client = Connect();
-  client.Send("SET a 1\r\n");
-  world_.RunFor(2s);
-  client.Send("SET a 2\r\n");
-  ExpectReplies(client, {"+OK", "+OK"});
-  EXPECT_EQ(GetNode().entries["a"].value, "2");
-}
-
 TEST_F(SlotOrderTest, CancelsAHeldWriteWhenItsPredecessorTimesOut) {
-  GetNode().SetRoute("a", RouteKind::kRedirect);
-  TestClient& client = Connect();
-  EXPECT_THAT(client.Execute({"GET", "a"}), StartsWith("-MOVED"));  // It is then not forwarded.
   GetNode().SetRoute("a", RouteKind::kHold);
   world_.Schedule(3500ms, [this] { GetNode().SetRoute("a", RouteKind::kServe); });
+  TestClient& client = Connect();
   client.Send("SET a 1\r\n");
   world_.RunFor(2s);
   client.Send("SET a 2\r\n");
