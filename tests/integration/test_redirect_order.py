@@ -66,13 +66,14 @@ def test_client_with_an_old_map_misses_no_key_of_a_new_node(cluster, key):
 
 
 @pytest.mark.parametrize("restarts", [
-    False, pytest.param(True, marks=mark_known_bug("a restart forgets the former slots"))])
+    False, pytest.param(True, marks=mark_known_bug(
+        "a restart forgets the former slots, unless the new process loses one", strict=False))])
 def test_scans_of_one_node_after_another_miss_no_moved_slot(cluster, key, restarts):
     assert cluster.connect_to_node(1).set(key, "value")
     keys = list(cluster.connect_to_node(0).scan_iter())
     move_key_to_first_node(cluster, key)
     if restarts:
-        cluster.kill_processes(1)
+        cluster.run_local("stop-node", "--node", 1)
         cluster.run_local("start")
         cluster.wait_until_settled()
     for node in (1, 2):

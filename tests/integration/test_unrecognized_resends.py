@@ -30,6 +30,21 @@ def test_resend_is_refused(cluster, cause):
         assert reply == REFUSAL
 
 
+@mark_known_bug("a reply that its client does not take may be lost")
+def test_slow_reader_does_not_refuse_the_equal_write_of_another_host(cluster):
+    [key] = start_cluster(cluster)
+    observer = cluster.connect_to_node(OBSERVER)
+    observer.set("large", bytes(500_000))
+    command = (b"SET", key, b"value")
+    with cluster.open_socket(RECEIVER) as slow_reader:
+        slow_reader.sendall(encode_command(b"GET", b"large") + encode_command(*command))
+        wait_until(lambda: observer.delete(key))
+        with connect_from_host(cluster, "127.0.0.2") as connection:
+            reply = execute_command(connection, *command)
+    with expect_known_bug():
+        assert reply == OK
+
+
 def test_other_addresses_share_one_refusal_and_leave_one_for_the_resend(cluster):
     [key] = start_cluster(cluster)
     command = (b"SET", key, b"value")

@@ -31,7 +31,9 @@ the usual resend, and a fleet gets one error instead of one per host.
 | One refusal for any address | Any host's equal write would let the usual resend through. |
 | One for each address | A lost `DEL` of a lock fails once on each of 3,000 hosts, and needs a record for each. |
 
-**Cost.** Equal writes of different hosts await each other's reports, as those of one host did. A lost reply can cause two errors. The origins that an
+**Cost.** Equal writes of different hosts await each other's reports, as those of one host did. An independent model tester of the fix measured a lock of 30 addresses at half its rate, and
+showed that a client which does not read for 1.5 s now refuses the equal writes of other hosts (`test_slow_reader_does_not_refuse_the_equal_write_of_another_host`, expected to
+fail). Ignoring their unacknowledged replies would miss the resend after a broken link; a report that tells a closed window from one was not built. A lost reply can cause two errors. The origins that an
 earlier release has logged match no write, so a resend across the upgrade is not recognized. Both Bloom filters still match only the same address, so that their
 false matches stay on one host.
 

@@ -126,7 +126,7 @@ TEST_F(ScanTest, OldProcessCoversOnlyItsPresentAndFormerSlots) {
   const std::string cursor = std::to_string(kPeerFirstSlot);
   EXPECT_EQ(Connect().Execute({"SCAN", cursor}), "*2\r\n$1\r\n0\r\n*0\r\n");
   AddKeys(1);  // The node still serves the slot that the map has taken from it.
-  EXPECT_THAT(ScanFromSlot(Connect()), testing::HasSubstr("{b}0"));
+  EXPECT_THAT(Connect().Execute({"SCAN", std::to_string(slot_)}), testing::HasSubstr("{b}0"));
 }
 
 TEST_F(ScanTest, FailsIfASlotOfItsMapHasAnotherLeader) {
