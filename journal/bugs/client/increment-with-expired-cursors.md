@@ -24,14 +24,17 @@ The increment was then unfinished after 130 s. A trace of each read showed a cyc
 1. The searches of a few dozen slots took 20 s, and the sweep waited for them. The scans got 1 s between two sweeps.
 2. Meanwhile nobody read the other slots. Some lost their next entry, and needed a search in the next sweep.
 
-**Fix.** A sweep ends once its only unfinished reads are searches that have yielded nothing in a whole call. They are carried into the next sweep, so the other slots stay current and the scans get their share. `SearchProgress` judges the carried reads alone.
-The part is not ready while it carries one.
+**Fix.** A sweep ends once its only unfinished reads are searches that have yielded nothing in a whole call, and are at most a quarter of the streams. They are carried into the next sweep, so the other slots stay current and the scans get their share. `SearchProgress` judges the carried reads alone.
+A part does not become ready while it carries one.
 
 After 35 s of writes and one restart, on busy processors, increments took 38 and 36 s instead of 94 s and over 120 s. The runs alternated.
+
+**A regression of the first version.** It carried any number of reads, and went on pausing them once they advanced. On saturated processors, under 32,000 updates/s, all streams of a full dump needed searches, which then
+ran half of the time and lost against the cleaner. That dump fell back from 9% to 0%, where it had crept to 20% in 55 s. With the two conditions above it reached 32%, and the increments took 41 and 45 s. Each is one run, under varying other load.
 
 **Tried and dropped.** In the simulator, with logs that last under 1 s and searches that are delayed by 1 s, the fix took 43 s instead of 12 s: each call that searched expired other slots. Abandoning the searches when a newer cursor expires changed nothing.
 Real searches read at least four times as fast as the log grows, so they are short if the log is.
 
 **Cost.** While reads are carried, each sweep takes 1 to 2 s.
 
-**Test.** `SlowSearchForOneSlotOfAnIncrementDoesNotExpireTheOthers`, which also runs with the planted bug `sweep_awaits_slow_search`.
+**Tests.** `SearchesForMostSlotsOfAnIncrementAreNotInterruptedByScans`, and `SlowSearchForOneSlotOfAnIncrementDoesNotExpireTheOthers`, which also runs with the planted bug `sweep_awaits_slow_search`.

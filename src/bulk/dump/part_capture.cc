@@ -17,6 +17,7 @@ namespace {
 constexpr int kMaxResetCount = 30;  // Of one slot.
 constexpr std::chrono::seconds kCheckpointInterval(1);
 constexpr size_t kMaxSweptSlotCount = 2048;  // Per request.
+constexpr int kMinStreamsPerCarriedRead = 4;
 
 // Selects only `table_ids` if they fit, so that a credential for those tables suffices.
 ChangeOptions MakeChangeOptions(std::span<const protocol::TableId> table_ids) {
@@ -213,9 +214,8 @@ uint64_t PartCapture::ReadStreams() {
     const bool is_carried = carried_slots_[item.cursor.slot];
     const bool is_stuck =
         item.log_search.node != kNoNode && item.cursor.sequence == capture.position->sequence;
-    has_only_slow_reads_ &=
-        item.status == Status::kCursorExpired ||
-        (item.status == Status::kOk && (item.is_at_end || is_carried || is_stuck));
+    has_only_slow_reads_ &= item.status == Status::kCursorExpired ||
+                            (item.status == Status::kOk && (item.is_at_end || is_stuck));
     if (item.status == Status::kCursorExpired) {
       SLOTKV_PROBE("dump.slot_needs_new_base");
       if (++reset_counts_[item.cursor.slot] == kMaxResetCount) {
@@ -235,6 +235,10 @@ uint64_t PartCapture::ReadStreams() {
   }
   RemoveReads([](const ChangeItem& item) { return item.is_at_end; });
   if (has_reset) QueueScans();
+  // If many streams are behind, the writers are outrunning them, and scans would only add more.
+  const auto has_started = [](const SlotCapture& capture) { return capture.position.has_value(); };
+  has_only_slow_reads_ &= kMinStreamsPerCarriedRead * std::ssize(stream_reads_) <=
+                          std::ranges::count_if(output_.GetSlots(), has_started);
   return record_count;
 }
 

@@ -13,8 +13,8 @@ namespace slotkv::bulk {
 //
 // A *sweep* reads every started stream to its end. Sweeps alternate with the scans, and continue
 // until the cut, since the nodes retain changes only for a while. For that reason no sweep waits
-// for a slow search of the nodes' logs: its read is *carried* into the next one. Every method
-// throws if a slot stays unavailable.
+// for a few slow searches of the nodes' logs: their reads are *carried* into the next one. Every
+// method throws if a slot stays unavailable.
 class PartCapture {
  public:
   PartCapture(Client& client, PartOutput& output, const DumpOptions& options);

@@ -6,6 +6,7 @@
 #include "client/core/batch_access.h"
 #include "client/stream/stream_caller.h"
 #include "protocol/slot_hash.h"
+#include "slotkv/table.h"
 #include "tests/simulation/cluster/blocking_client.h"
 #include "tests/simulation/cluster/cluster.h"
 
@@ -31,6 +32,17 @@ Scenario MakeScenario(size_t node_count, size_t slot_count) {
           .disk_latency = {50us, 200us},
           .follower_reads = FollowerReads::kAllSlots};
 }
+
+struct ScratchDirectory {
+  ScratchDirectory() { create_directories(path); }
+  ~ScratchDirectory() {
+    std::error_code error;
+    remove_all(path, error);
+  }
+
+  const std::filesystem::path path =
+      std::filesystem::path(testing::TempDir()) / fmt::format("cut-test-{}", getpid());
+};
 
 // A settled cluster with one key per slot, and by default one slot per node.
 class TestCluster {
@@ -125,6 +137,13 @@ class TestCluster {
     protocol::AddSlotToBitmap(bitmap, slot);
     coordinator_.SetStreamDelay([=](const client::StreamRequest& request) {
       return request.item.ends_with(bitmap) ? delay : Duration{};
+    });
+  }
+
+  void DelayAllLogReads(Duration delay) {
+    coordinator_.SetStreamDelay([=](const client::StreamRequest& request) {
+      const auto header = LoadFixed<protocol::StreamItemHeader>(request.item.data());
+      return header.type == StreamItemType::kLogEntries ? delay : Duration{};
     });
   }
 
@@ -257,6 +276,39 @@ TEST(CutTest, ClientThatStopsWaitingDelaysOthersOnlyBriefly) {
   });
 }
 
+// A known issue: nothing tells these two from one client with two connections.
+TEST(CutTest, ForgedWaitStarvesAClientOfTheSameCredentialAndAddress) {
+  TestCluster cluster(3);
+  const auto forge_wait = [&](Client& client) {
+    const client::StreamCaller caller(client, {}, {});
+    std::array requests = {
+        caller.MakeRequest(0, {.type = StreamItemType::kHoldWrites, .argument = UINT64_MAX})};
+    caller.ExecuteRound(requests);
+    caller.SleepFor(10ms);
+  };
+  cluster.RunBesideLoop(forge_wait, [](Client& client) {
+    EXPECT_EQ(TakeCut(client, 20s).message, "node 0 is busy with other cuts");
+  });
+}
+
+// A known issue: no cut includes the catalog, so a dump needs equal reads of it on both sides.
+TEST(CutTest, CatalogThatChangesDuringEveryCutFailsADump) {
+  TestCluster cluster(3);
+  const ScratchDirectory directory;
+  cluster.DelayRequests(0, {300ms, 300ms});
+  const auto dump = [&](Client& client) { bulk::ExecuteDump(client, {directory.path / "dump"}); };
+  size_t table_count = 0;
+  const auto create_table = [&](Client& client) {
+    CreateTable(client, {.name = std::to_string(++table_count), .dimension = 1});
+    client::BatchAccess::SleepUntil(client, cluster.GetTime() + 100ms);
+  };
+  cluster.RunBesideLoop(create_table, [&](Client& client) {
+    EXPECT_THAT([&] { dump(client); },
+                testing::ThrowsMessage<std::exception>(HasSubstr("changed during every cut")));
+  });
+  cluster.RunClient(dump);
+}
+
 TEST(CutTest, SlowNodeMattersOnlyWhileClientsWrite) {
   TestCluster cluster(3);
   cluster.DelayRequests(1, {50ms, 50ms});
@@ -311,9 +363,8 @@ TEST(CutTest, ExpiredCursorIsReportedBeforeAWholeLogIsRead) {
 // Returns how many slots need a new base, if one has expired and the search for it is slow.
 uint64_t CountNewBasesBesideSlowSearch() {
   TestCluster cluster(3, /*slot_count=*/16);
-  const std::filesystem::path directory =
-      std::filesystem::path(testing::TempDir()) / fmt::format("slow-search-{}", getpid());
-  create_directories(directory);
+  const ScratchDirectory scratch;
+  const std::filesystem::path& directory = scratch.path;
   cluster.RunClient([&](Client& client) {
     bulk::ExecuteDump(client, {.path = directory / "full"});
     for (int count = 0; count < 12'000; ++count)
@@ -326,7 +377,6 @@ uint64_t CountNewBasesBesideSlowSearch() {
     result = bulk::ExecuteDump(
         client, {.path = directory / "increment", .previous_path = directory / "full"});
   });
-  remove_all(directory);
   return result.new_base_count;
 }
 
@@ -334,6 +384,21 @@ TEST(CutTest, SlowSearchForOneSlotOfAnIncrementDoesNotExpireTheOthers) {
   EXPECT_EQ(CountNewBasesBesideSlowSearch(), 1);
   const instrumentation::ScopedPlantedBug bug("sweep_awaits_slow_search");
   EXPECT_GT(CountNewBasesBesideSlowSearch(), 1);
+}
+
+TEST(CutTest, SearchesForMostSlotsOfAnIncrementAreNotInterruptedByScans) {
+  TestCluster cluster(3, /*slot_count=*/16);
+  const ScratchDirectory directory;
+  const uint64_t carry_count = instrumentation::GetProbeCounter("dump.read_is_carried");
+  cluster.RunClient([&](Client& client) {
+    bulk::ExecuteDump(client, {.path = directory.path / "full"});
+    cluster.PutRandomKeys(client, 12'000, "value");
+    cluster.DelayAllLogReads(2s);
+    const bulk::DumpResult result = bulk::ExecuteDump(
+        client, {.path = directory.path / "increment", .previous_path = directory.path / "full"});
+    EXPECT_EQ(result.new_base_count, 16);
+  });
+  EXPECT_EQ(instrumentation::GetProbeCounter("dump.read_is_carried"), carry_count);
 }
 
 // See journal/measurements/streams/cuts-and-streams.md. It takes minutes.
