@@ -1,6 +1,7 @@
 """The disk space of a dump that waits for its cut."""
 
 import concurrent.futures
+import itertools
 
 import numpy as np
 import pytest
@@ -8,34 +9,31 @@ import slotkv
 from harness.programs import wait_until
 
 ROW_BYTES = 64 * 1024
-HOT_IDS = np.arange(128)
-MAX_STEP_COUNT = 64  # They write 512 MiB.
-
-
-def get_file_state(path):
-    attributes = path.stat()
-    return attributes.st_ino, attributes.st_size
+HOT_IDS = np.arange(32)
+MAX_STEP_COUNT = 64  # They write over 512 MiB.
 
 
 def write_until_compactions(table, spool_paths):
-    """Overwrites HOT_IDS, and adds and deletes other rows. Returns the final rows by ID."""
+    """Overwrites HOT_IDS, and adds and deletes other rows, until each spool has lost over half of
+    its size. Returns the final rows by ID.
+    """
     rows = {}
-    states = {path: get_file_state(path) for path in spool_paths}
-    compaction_counts = dict.fromkeys(spool_paths, 0)
+    sizes = {path: [path.stat().st_size] for path in spool_paths}
     for step in range(MAX_STEP_COUNT):
         ids = [*HOT_IDS, 1000 + step]
-        table.put_rows(ids, np.full((len(ids), ROW_BYTES), step, np.int8))
+        for value in (-3, -2, -1, step):
+            table.put_rows(ids, np.full((len(ids), ROW_BYTES), value, np.int8))
         rows |= dict.fromkeys(ids, step)
         if step % 2 == 1:
             table.delete_rows([999 + step])
             del rows[999 + step]
-        for path, state in states.items():
-            wait_until(lambda: get_file_state(path) != state)
-            states[path] = get_file_state(path)
-            compaction_counts[path] += states[path][0] != state[0]
-        if min(compaction_counts.values()) > 0:
+        for path, series in sizes.items():
+            wait_until(lambda: path.stat().st_size != series[-1])
+            series.append(path.stat().st_size)
+        if all(any(size < previous_size / 2 for previous_size, size in itertools.pairwise(series))
+               for series in sizes.values()):
             return rows
-    pytest.fail(f"the spools have grown to {[path.stat().st_size for path in spool_paths]} bytes")
+    pytest.fail(f"the spools have grown to {[series[-1] for series in sizes.values()]} bytes")
 
 
 def check_restored_rows(client, table_name, path, rows):

@@ -34,4 +34,4 @@ So one competitor delays a cut by at most about 9 s. The Unix time decides only 
 
 **What remains.** Clients with the same credential and address cannot be told from one client with many connections, and can still starve each other. Each further address of a credential takes a share of its turns.
 
-**Test.** `test_forged_waits_do_not_starve_another_client`.
+**Tests.** `test_forged_waits_do_not_starve_another_client`. `ForgedWaitStarvesAClientOfTheSameCredentialAndAddress` shows what remains.

@@ -13,4 +13,15 @@ That design required three voters. The receiver's backlog is what that stood for
 **Cost.** A copy can forward eight times as many writes.
 
 **Tests.** `CopyThatItsScanLimitsDoesNotHoldOverwrites`, and the timed `tests/reproductions/stress/busy_slot_move_delays_updates.py`, which CI does not run. An independent model tester saw that script fail once on
-saturated processors, with an update of 11.8 s. Its cause was not examined.
+saturated processors, with an update of 11.8 s.
+
+## That delay was overload, and not the move
+
+The script's generator sends at a fixed rate, and counts the time that an update waits in its own backlog. Four nodes and the generator shared four processors with a build. The updates' p99 of every 2 s, in one run each:
+
+| Run | Result |
+|---|---|
+| The move begins after 14 s | 4.7 s before the move began, rising by about 0.4 s per second. During the move it rose no faster, and then stayed at 11 s, which appears to be the limit of that backlog. |
+| No move | It rose to 4 s within 40 s. |
+
+So the slot's one core could not serve 20,000 updates/s there, with or without a move. A move itself holds a write for at most 1 s. The copy advanced throughout without a restart, but was unfinished after 70 s.

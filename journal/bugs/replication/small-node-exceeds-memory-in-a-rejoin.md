@@ -60,3 +60,5 @@ The 100,000 rows of `test_warm_cache.py` no longer fit in 128 MiB, so its nodes 
 **What remains.** Below about 128 MiB the index cannot spare the whole margin. The index of a 64 MiB node with two cores is about as large as the excess.
 
 **Tests.** `test_small_node_stays_within_memory_while_its_footers_are_repaired`, and `test_small_node_stays_within_memory_while_a_peer_rejoins`, whose case of 96 MiB is expected to fail.
+
+**Rejected later.** An idle node of 64 MiB has 13 MiB of clean pages of the program and its libraries. Unmapping those that only the start uses would lower the resident size by a few MiB. It frees nothing that a cgroup cannot reclaim already, so it would only change what the tests measure.

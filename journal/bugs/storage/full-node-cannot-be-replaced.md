@@ -12,5 +12,6 @@ from before `slot_maps` counted against `disk` keeps all of its segments.
 **Cost.** A full, upgraded node refuses puts up to 4 MiB of disk earlier.
 
 **What remains.** A node that an earlier release had filled beyond these limits keeps its data, and an empty node with equal settings cannot take all of it. That node would have to exceed `memory` or `disk`.
+`test_empty_node_replaces_one_that_was_filled_to_an_earlier_limit` fills the nodes with 4 MiB more `disk`, which is the limit of 0.2.0, and is expected to fail.
 
 **Tests.** `LimitAfterShrinkingDoesNotDependOnThePresentKeys` and `test_empty_node_replaces_a_full_upgraded_one`.
