@@ -45,7 +45,7 @@ def read_status(path, index):
 
 
 @pytest.mark.parametrize("suffix", ["checkpoint", "checkpoint.tmp", "partial", "spool",
-                                    "spool.tmp", "cut", "part0.status"])
+                                    "spool.tmp", "cut", "part0.status", "replaced"])
 def test_dump_refuses_a_foreign_file_with_a_temporary_name(shared_cluster, tmp_path, suffix):
     write_values(shared_cluster, {b"key": b"value"})
     foreign_path = tmp_path / f"model.{suffix}"
@@ -206,6 +206,30 @@ def test_overwriting_first_part_keeps_its_published_dump_only_for_a_waiting_part
     else:
         dump_in_parts(shared_cluster, path, *flags)
     assert (path.read_bytes() == manifest) == is_other_part_waiting
+    shared_cluster.run_cli("restore", "--check", path)
+
+
+@pytest.mark.parametrize("is_published", [False, True])
+def test_first_part_that_is_killed_removes_replaced_parts_only_after_the_publication(
+        shared_cluster, tmp_path, is_published):
+    path = tmp_path / "all.dump"
+    dump_in_parts(shared_cluster, path)
+    old_files = read_files(tmp_path)
+    [old_part] = tmp_path.glob("*.part1.*")
+    # Restoring the record and the old part gives the state of a kill just after the rename.
+    with connect_native_client(shared_cluster) as client, import_client_package().start_dump(
+            client, path, overwrite=True) as dump:
+        wait_until(dump.is_ready)
+        record_path = tmp_path / "all.dump.replaced"
+        with open(record_path, "w+b") as record:
+            dump.wait()
+            record_path.write_bytes(record.read())
+    old_part.write_bytes(old_files[old_part.name])
+    if not is_published:
+        path.write_bytes(old_files[path.name])
+    kill_process_when(start_part(shared_cluster, path, 0, 2, "--overwrite"),
+                      (tmp_path / "all.dump.spool").exists)
+    assert old_part.exists() != is_published
     shared_cluster.run_cli("restore", "--check", path)
 
 

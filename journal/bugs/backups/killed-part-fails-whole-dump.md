@@ -35,3 +35,8 @@ checkpoints and its rename, the other parts scan again.
 With `--overwrite`, the command may be the next day's. It therefore keeps the published dump only if part 1 still waits for it, and otherwise takes a new one. So does `start_dump`, whose caller chooses the cut.
 
 **Tests.** `test_first_part_that_is_killed_before_the_publication_leaves_no_file`, `test_first_part_that_is_killed_after_the_publication_completes` and `test_overwriting_first_part_keeps_its_published_dump_only_for_a_waiting_part`.
+
+An independent model tester of that fix found that a kill just after the rename also left the parts of the *replaced* dump, whose list was only in memory. Part 0 now writes it to `PATH.replaced` first, with the new dump's ID.
+Any later part 0 removes those files if the output has that ID. `test_first_part_that_is_killed_removes_replaced_parts_only_after_the_publication` covers both cases.
+
+A kill after the removal of the spool leaves exactly the files of a finished command, so its repetition still fails with "exists".

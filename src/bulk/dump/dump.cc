@@ -206,7 +206,7 @@ class DumpRun {
       result.new_base_count += other.result.new_base_count;
     }
     result.byte_count += output_.FinishFile(summary);
-    const std::vector<std::filesystem::path> replaced_paths = plan_.PrepareReplacement();
+    plan_.PrepareReplacement(output_.GetFileId());
     if (client_.IsInterrupted()) ThrowError("the dump was interrupted");
     // See ResolvePublishedFile().
     for (uint32_t index = 1; index < options_.part.count; ++index) {
@@ -214,7 +214,7 @@ class DumpRun {
     }
     if (options_.part.count > 1) SyncParentDirectory(options_.path);
     output_.Publish(options_.path);
-    for (const std::filesystem::path& path : replaced_paths) remove(path);
+    plan_.RemoveReplacedParts();
     ReportOutcome(manifest);
     return true;
   }
@@ -362,6 +362,7 @@ class DumpRun {
 
 DumpResult ExecuteDump(Client& client, const DumpOptions& options) {
   const DumpPlan plan(client, options);
+  plan.RemoveReplacedParts();
   if (const auto result = ResolvePublishedDump(client, options, plan)) return *result;
   plan.RemoveUnpublishedParts();
   for (DumpOptions run_options = options;; run_options.should_resume = true) {

@@ -9,6 +9,7 @@
 #include "base/instrumentation.h"
 #include "base/throw_error.h"
 #include "bulk/dump/part_output.h"
+#include "bulk/format/record_file.h"
 #include "client/core/batch_access.h"
 #include "client/table/table_catalog.h"
 #include "protocol/catalog/table_definition.h"
@@ -19,6 +20,23 @@ using client::BatchAccess;
 using protocol::TableRecord;
 
 namespace {
+
+constexpr std::string_view kReplacedSuffix = ".replaced";
+
+// The files that only the manifest names which the dump `new_dump_id` replaces.
+struct ReplacedParts {
+  struct PartId {
+    static auto GetFields(auto& self) { return std::tie(self.index, self.file_id); }
+
+    uint32_t index = 0;
+    uint64_t file_id = 0;
+  };
+
+  static auto GetFields(auto& self) { return std::tie(self.new_dump_id, self.files); }
+
+  uint64_t new_dump_id = 0;
+  std::vector<PartId> files;
+};
 
 // Returns nullopt if `path` is absent, or is not an intact dump.
 std::optional<StoredDump> TryOpenDump(const std::filesystem::path& path) {
@@ -223,11 +241,11 @@ void DumpPlan::RemoveUnpublishedParts() const {
   }
 }
 
-std::vector<std::filesystem::path> DumpPlan::PrepareReplacement() const {
+void DumpPlan::PrepareReplacement(uint64_t dump_id) const {
   CheckOutputPath(options_.path, options_.should_overwrite);
-  std::vector<std::filesystem::path> paths;
+  ReplacedParts parts{.new_dump_id = dump_id};
   const std::optional<StoredDump> replaced = TryOpenDump(options_.path);
-  if (!replaced || replaced->GetPartCount() == 1) return paths;
+  if (!replaced || replaced->GetPartCount() == 1) return;
   const std::vector<std::filesystem::path> copies = ListManifestCopies(*replaced);
   for (uint32_t index = 1; index < replaced->GetPartCount(); ++index) {
     const uint64_t file_id = replaced->GetManifest().other_parts[index - 1].file_id;
@@ -240,10 +258,24 @@ std::vector<std::filesystem::path> DumpPlan::PrepareReplacement() const {
       options_.reporter.on_notice(
           fmt::format("Keeping {}: {} needs it.", path.string(), copy->filename().string()));
     } else {
-      paths.push_back(path);
+      parts.files.push_back({index, file_id});
     }
   }
-  return paths;
+  WriteRecordFile(AppendSuffix(options_.path, kReplacedSuffix), parts);
+}
+
+void DumpPlan::RemoveReplacedParts() const {
+  if (options_.part.index != 0) return;
+  const std::filesystem::path path = AppendSuffix(options_.path, kReplacedSuffix);
+  CheckRecordFile(path);
+  const std::optional<ReplacedParts> parts = ReadRecordFile<ReplacedParts>(path);
+  if (parts && ReadFilePrefix(options_.path, kFileHeaderBytes) ==
+                   EncodeFileHeader(kDumpVersion, parts->new_dump_id)) {
+    SyncParentDirectory(options_.path);  // Otherwise a power loss could bring back their manifest.
+    for (const auto [index, file_id] : parts->files)
+      remove(MakePartPath(options_.path, index, file_id));
+  }
+  RemoveRecordFile(path);
 }
 
 }  // namespace slotkv::bulk

@@ -40,9 +40,12 @@ class DumpPlan {
   // Removes the other parts' files that an interrupted part 0 had accepted for a manifest which it
   // has not published. Their parts no longer know them.
   void RemoveUnpublishedParts() const;
-  // Checks that the dump may take its path. Returns those parts of the dump that has it which are
-  // named after that path, unless a copy of its manifest in the same directory needs them.
-  std::vector<std::filesystem::path> PrepareReplacement() const;
+  // Checks that the dump `dump_id` may take its path. Records those parts of the dump that has it
+  // which are named after that path, unless a copy of its manifest in the same directory needs
+  // them.
+  void PrepareReplacement(uint64_t dump_id) const;
+  // Removes the parts that this or an interrupted run has recorded, if its dump has taken the path.
+  void RemoveReplacedParts() const;
 
  private:
   Client& client_;
