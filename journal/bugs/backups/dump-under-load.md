@@ -46,3 +46,8 @@ no longer fell back, but had reached only 24% after 90 s. A second such run was 
 In two runs of that soak, on a machine with a load average of over 100, one increment exceeded its 60 s under continuous faults, and two took 34 and 43 s. A trace showed two things. Each read that met an expired stream halved
 the pause, so one restart of the nodes left the scans 10 ms between sweeps for the rest of the dump. `SweepSchedule` now halves it once per sweep, and restores it after sweeps without an expiry; see `SweepScheduleTest`.
 Most of the time, however, went to searches of the logs after each fault, about 10 s each. Those are unchanged.
+
+## What remains
+
+On saturated processors the streams barely keep up with the writers. With six busy loops on the four processors of three nodes, and 32,000 updates/s, dumps reached 20 to 73% in 55 s, depending on the machine's other load.
+The trace shows sweeps of several seconds, with at most 1 s of scans between them. Once a sweep outlasts the retained entries, all streams need searches. A larger share of the core for streams would come from commits and lookups, and was not tried.

@@ -22,7 +22,7 @@ Both spools have the same file ID, so the old checkpoint could pass for one of t
 **Cost.** Each spooled byte is written about twice more, and the disk needs up to three times the size of the changed rows. `take_cut()` can wait for one slot's copy, or for a sync of 16 MiB. A kill between the removal of the checkpoint and
 the next one makes `--resume` start from the beginning.
 
-**What remains.** The spool has every write during the scan. A dump fails with its cause if the catalog changes during every cut until the timeout; see `CatalogThatChangesDuringEveryCutFailsADump`.
+**What remains.** A tester measured 0.4 s for such a `take_cut()`, and a spool of 389 MiB for 10 MiB of rows at 32 MiB/s of overwrites, since a compaction gets only the pauses between sweeps. The spool has every write during the scan. A dump fails with its cause if the catalog changes during every cut until the timeout; see `CatalogThatChangesDuringEveryCutFailsADump`.
 Nothing orders the creation of a table against a cut, so a dump that listed or omitted such a table could mix two points in time.
 
 **Tests.** `test_spool_does_not_keep_overwritten_rows` and `test_dump_resumes_from_a_compacted_spool`. The backup simulation compacts from 256 bytes on, and catches the planted bug `compaction_omits_later_changes`.
