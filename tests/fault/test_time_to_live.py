@@ -173,6 +173,8 @@ def test_writes_during_a_pause_of_the_leader_delay_no_other_key(cluster, tmp_pat
 
     check_remaining_times()
     cluster.kill_processes(0)
-    cluster.run_local("start")
+    # Without the library, the node's clock would jump ahead within one boot.
+    cluster.run_local("start", environment={"LD_PRELOAD": str(tmp_path / "clock.so"),
+                                            "PAUSE_FILE": str(offset_path)})
     cluster.wait_until_settled()
     check_remaining_times()

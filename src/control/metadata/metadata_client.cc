@@ -26,6 +26,8 @@ constexpr int kMaxUpdateAttemptCount = 12;
 constexpr Duration kContributionTimeout = 3s;
 // Polls are up to 1.5 intervals apart, so this covers two of them, and a slow etcd.
 constexpr int kChallengePollIntervalCount = 5;
+// Exceeds kContributionTimeout and its probes.
+constexpr Duration kMaxRestoreAttemptGap = 5s;
 
 NodeSet GetActiveAndPendingVoters(const SlotMap& map) {
   NodeSet nodes;
@@ -112,7 +114,8 @@ Duration MetadataClient::GetOutageDuration() const {
 void MetadataClient::SetState(MetadataState state, const absl::Status& status) {
   if (state == state_) return;
   if (state_ == MetadataState::kAvailable) outage_start_time_ = loop_.GetTime();
-  is_fence_fresh_ = false;
+  is_fence_fresh_ &= state == MetadataState::kStale || state == MetadataState::kUnreachable;
+  has_fence_gap_ |= is_fence_fresh_;
   challenge_.clear();
   state_ = state;
   if (status.ok()) {
@@ -326,6 +329,11 @@ void MetadataClient::FinishUpdateAttempt(const absl::Status& status) {
 }
 
 void MetadataClient::RestoreMetadata(bool is_forced, RestoreCallback on_done) {
+  // After a gap, etcd may hold the backup of an earlier fence. Only the first attempt of a command
+  // resets the lists for that, or a large cluster with a slow etcd would never complete them.
+  const Instant now = loop_.GetTime();
+  const bool is_first_attempt = std::exchange(restore_time_, now) < now - kMaxRestoreAttemptGap;
+  if (std::exchange(has_fence_gap_, false) && is_first_attempt) is_fence_fresh_ = false;
   store_.Read(nullptr, [this, is_forced,
                         on_done = std::move(on_done)](absl::StatusOr<StoredMap> stored) mutable {
     if (!stored.ok()) return on_done(stored.status());

@@ -120,8 +120,10 @@ class MetadataClient {
   bool has_write_failed_ = false;  // Only a write can then make the state kAvailable again.
   Instant outage_start_time_;
   bool is_polling_ = false;  // It begins once the process has registered.
-  // This process has reset the fence's lists, and has seen no other state of etcd since.
+  // This process has reset the fence's lists, and has seen no other contents of etcd since.
   bool is_fence_fresh_ = false;
+  bool has_fence_gap_ = false;             // A call of etcd has failed meanwhile.
+  Instant restore_time_ = Instant::min();  // Of the latest RestoreMetadata().
   RegistrationBatch registrations_;
   protocol::MapStamp registrations_stamp_;  // Of the map that etcd held beside `registrations_`.
   std::string quorum_risk_;

@@ -153,6 +153,7 @@ TEST_F(LostMetadataTest, ContributorsInABackupOfAnEarlierFenceDoNotCount) {
   cluster_.etcd.SetContents(backup);
   world_.RunFor(2s);
   HealNetwork(cluster_, 0);
+  EXPECT_THAT(RestoreMetadata(0).ToString(), HasSubstr("this node has not stored"));
   EXPECT_THAT(RestoreMetadata(0).ToString(), HasSubstr("nodes 1, 2 have not stored"));
 }
 

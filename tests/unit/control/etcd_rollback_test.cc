@@ -2,6 +2,7 @@
 // published maps. AgentCluster checks the latter at each publication.
 #include <gmock/gmock.h>
 
+#include "control/confirmation/map_quorum.h"
 #include "control/membership/peer_monitor.h"
 #include "control/membership/registrar.h"
 #include "tests/unit/control/agent_cluster.h"
@@ -631,6 +632,19 @@ TEST(EtcdRollbackTest, BackupOfARestoredMapConfirmsNothing) {
   ASSERT_TRUE(cluster.IsReconfigured());
   cluster.ExpectNoForkAfterRestore({2, 3, 4});
   EXPECT_FALSE(cluster.IsMapConfirmed(0));
+}
+
+TEST(EtcdRollbackTest, RestoreFinishesAlthoughSomeCallsOfEtcdTimeOut) {
+  BackupCluster cluster(40);
+  cluster.etcd.SetContents({});
+  cluster.etcd.GetConditions().request_loss_probability = 0.1;
+  bool is_restored = false;
+  for (int second = 0; second < 30 && !is_restored; ++second) {
+    cluster.world.RunFor(1s);
+    is_restored = cluster.ExecuteAdmin(3, {{"command", "restore-metadata"}}).ok();
+  }
+  ASSERT_TRUE(is_restored);
+  EXPECT_GE(cluster.ReadMap().version, cluster.old_map.version + kRestoreVersionGap);
 }
 
 TEST(EtcdRollbackTest, MinorityDoesNotPublishARestoredMap) {
