@@ -10,7 +10,11 @@ import pytest
 import redis
 
 from harness.wire import fetch_replicas
-from test_paused_clock import CLOCK_LIBRARY_SOURCE, restart_with_stoppable_clocks
+from test_paused_clock import (
+    CLOCK_LIBRARY_SOURCE,
+    restart_with_stoppable_clocks,
+    suspend_all_threads,
+)
 from test_time_to_live import set_clocks
 
 
@@ -19,8 +23,7 @@ class StoppedClocks:
 
     def __init__(self, processes, pause_path):
         self._processes, self._pause_path = processes, pause_path
-        for process in processes:
-            process.suspend()
+        suspend_all_threads(processes)
         self._start_time = time.monotonic()
 
     def resume_beside(self, suspended_processes):

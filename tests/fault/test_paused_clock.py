@@ -3,6 +3,7 @@
 import struct
 import time
 
+import psutil
 import pytest
 import redis
 
@@ -60,9 +61,23 @@ def restart_with_stoppable_clocks(cluster, nodes, directory):
     return pause_path
 
 
-def suspend_with_clocks(processes, pause_path):
+def is_thread_stopped(thread_id):
+    try:
+        return psutil.Process(thread_id).status() == psutil.STATUS_STOPPED
+    except psutil.NoSuchProcess:
+        return True
+
+
+def suspend_all_threads(processes):
+    """A thread that still ran during the measured pause would see its clocks go backwards."""
     for process in processes:
         process.suspend()
+    wait_until(lambda: all(is_thread_stopped(thread.id)
+                           for process in processes for thread in process.threads()))
+
+
+def suspend_with_clocks(processes, pause_path):
+    suspend_all_threads(processes)
     time.sleep(PAUSE_SECONDS)
     with pause_path.open("r+b") as pause_file:
         pause_file.write(struct.pack("l", PAUSE_SECONDS))

@@ -11,10 +11,12 @@
 **Fix.**
 
 1. A write that sets an expiry time awaits a voter's clock from after its arrival, as a condition on an expiring key already did. A slot without a clock has nothing to lose, and does not wait.
-2. If that voter shows a pause, the write waits up to 250 ms until most peers have confirmed it. Conditions did not wait for that either.
+2. If that voter shows a pause, the write waits up to 1 s until most peers have confirmed it. With 250 ms, the test failed once in 40 runs at a load average of 180; I did not establish that as the cause. Conditions did not wait for that either.
 3. The clock is anchored at the write's arrival, so a pause that begins later still counts. Entries without a new expiry time no longer move the anchor.
 
 Writing each such put again with a later time was the alternative. It was rejected on paper: the puts that had preceded the pause would be late instead, and change streams would show them twice.
+
+**A regression.** An independent model tester found that the puts of a hot key waited for up to 64 successors, a median of 114 ms at a round trip of 10 ms. Their run was held until its newest put was confirmed. A run of puts or updates now ends at the last confirmed one (`PutOfAHotKeyAwaitsOnlyTheConfirmationOfItsOwnArrival`).
 
 **What remains** (reasoned, not run). Both cases need a pause that begins within the round trip of a write.
 

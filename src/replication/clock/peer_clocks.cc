@@ -21,8 +21,8 @@ constexpr Duration kClockResolution = 20ms;
 constexpr Duration kMinTickGap = 500ms;
 // A client detects a longer pause by itself, and one peer's clock may only have jumped.
 constexpr Duration kMaxSummedPause = 1s;
-// Every live peer answers a heartbeat within this time.
-constexpr Duration kPauseConfirmationTimeout = 250ms;
+// A peer that answers no heartbeat within this time is marked down.
+constexpr Duration kPauseConfirmationTimeout = 1s;
 
 bool ExceedsByMoreThanDrift(Duration interval, Duration other_interval) {
   return SubtractDriftMargin(interval / 10) * 10 > other_interval + kClockResolution;

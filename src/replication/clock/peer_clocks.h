@@ -44,7 +44,7 @@ class PeerClocks {
   // Returns whether `node` has answered a request that was sent after `time`.
   bool HasSampleAfter(NodeId node, Instant time) const;
   // Returns whether one peer has shown a pause that the others may still confirm, and that can have
-  // preceded `time`. That ends at most one round of heartbeats after `time`.
+  // preceded `time`. That ends at most a second after `time`.
   bool IsPauseUnconfirmed(Instant time, Instant now) const;
   size_t GetLivePeerCount() const { return live_peer_count_.load(); }
   const PauseLog& GetPauses() const { return pauses_; }

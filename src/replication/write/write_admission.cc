@@ -366,6 +366,12 @@ bool WriteAdmission::SetsExpiryTime(const WriteOperation& operation) const {
   return tables_->GetDefinition(*GetPlainPutKey(operation)).time_to_live_ms != 0;
 }
 
+bool WriteAdmission::AwaitsClock(const WriteOperation& operation, Instant now) const {
+  return SetsExpiryTime(operation) && core_.clocks.ReadClock(operation.slot, now).IsSet() &&
+         !SLOTKV_PLANTED_BUG("count_pause_before_stamp") &&
+         !ConfirmClock(operation, read_gate_.GetRoute(operation.slot));
+}
+
 void WriteAdmission::AssignExpiryTime(const Replica& replica, WriteOperation& operation,
                                       Instant now) {
   operation.expiry_stamp = clock_updater_.PrepareClock(replica, now);
@@ -482,12 +488,7 @@ WriteDecision WriteAdmission::DecideWrite(Replica* replica, WriteOperation& oper
   if (operation.resp_origin == nullptr && resend_guard_.IsKeyProbed(operation)) {
     return HoldAndPoll(*replica);
   }
-  // The write may have been sent during a pause. If the clock lacked that pause now, it could never
-  // count it, and the slot's other keys would be late.
-  if (SetsExpiryTime(operation) && core_.clocks.ReadClock(operation.slot, now).IsSet() &&
-      !SLOTKV_PLANTED_BUG("count_pause_before_stamp") && !ConfirmClock(operation, route)) {
-    return HoldForClock(operation.slot);
-  }
+  if (AwaitsClock(operation, now)) return HoldForClock(operation.slot);
   if (protocol::HasExpiryTime(operation.mutations)) AssignExpiryTime(*replica, operation, now);
   decision.mutations = operation.mutations;
   if (operation.HasOperator()) {
@@ -570,7 +571,8 @@ bool WriteAdmission::CanJoinRun(const Replica& replica, const WriteOperation& wr
   const bool is_new = !write.is_retry && (deduplicator_.IsNewRequest(replica, write) ||
                                           SLOTKV_PLANTED_BUG("absorb_late_first_attempt"));
   return now < write.client_deadline && CheckCatalog(write) == KeyStatus::kOk &&
-         !value_loader_.IsBlocked(write) && (is_new || SLOTKV_PLANTED_BUG("absorb_duplicate"));
+         !AwaitsClock(write, now) && !value_loader_.IsBlocked(write) &&
+         (is_new || SLOTKV_PLANTED_BUG("absorb_duplicate"));
 }
 
 WriteAdmission::PutRun WriteAdmission::ApplyUpdateRun(const Replica& replica,

@@ -96,6 +96,9 @@ class WriteAdmission {
   bool ConfirmClock(const WriteOperation& operation, SlotRoute route) const;
   // Requires: the catalog accepts `operation`.
   bool SetsExpiryTime(const WriteOperation& operation) const;
+  // A write may have been sent during a pause. If the clock lacked that pause at the write's expiry
+  // time, it could never count it, and the slot's other keys would be late. Requires: as above.
+  bool AwaitsClock(const WriteOperation& operation, Instant now) const;
   // Converts the time to live or the Unix time of `operation` to a slot time.
   void AssignExpiryTime(const Replica& replica, WriteOperation& operation, Instant now);
   // Call it before `operation` is appended. Another thread may have recorded an earlier pause since

@@ -124,9 +124,9 @@ TEST_F(ClockConfirmationTest, PauseThatOneVoterShowsAwaitsTheOtherPeers) {
   EXPECT_TRUE(IsConfirmed());
 }
 
-TEST_F(ClockConfirmationTest, JumpOfOneVoterDelaysAWriteForOneRoundOfHeartbeats) {
+TEST_F(ClockConfirmationTest, JumpOfOneVoterDelaysAWriteForOneSecond) {
   EXPECT_FALSE(ConfirmClock(seconds(20)));
-  leader_.now += std::chrono::milliseconds(250);
+  leader_.now += seconds(1);
   EXPECT_TRUE(IsConfirmed());
   EXPECT_TRUE(ConfirmClock({}));
 }

@@ -149,6 +149,17 @@ TEST_F(SlotTimeTest, PutThatWasSentDuringAPauseDelaysNoOtherKey) {
   EXPECT_THAT(GetExpiryTimeMs(write) - kUnixTimeMs, IsBetween(20'520, 20'525));
 }
 
+TEST_F(SlotTimeTest, PutOfAHotKeyAwaitsOnlyTheConfirmationOfItsOwnArrival) {
+  WriteFirstExpiringKey();
+  std::vector<const ScriptedWrite*> writes;
+  for (int count = 0; count < 20; ++count) {
+    writes.push_back(&SubmitPut(500));
+    RunFor(kScriptedClockDelay / 2);
+  }
+  writes.resize(writes.size() - 3);
+  for (const ScriptedWrite* const write : writes) ASSERT_EQ(write->status, KeyStatus::kOk);
+}
+
 class PauseAfterArrivalTest : public SlotTimeTest {
  protected:
   // The pause begins after the confirmation of a put's clock, and is detected after its append.
