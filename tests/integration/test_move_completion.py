@@ -88,3 +88,21 @@ def test_drain_fails_if_its_only_receiver_dies(programs, cluster):
                                       timeout_seconds=120)
     assert ("Node 0 is not drained and keeps 10 replicas. "
             "Node 1 has 0 replicas instead of the planned 10.") in result.stderr
+
+
+def test_drain_succeeds_if_a_repair_has_given_its_replicas_to_another_node(programs):
+    nodes = [{}, {"target_replicas": 0, "replicas": 0}, {}, {}]
+
+    def build_reply(node, request):
+        if request["command"] == "drain":
+            nodes[0].update(draining=True, target_replicas=0, replicas=0)
+            nodes[1].update(target_replicas=4, replicas=4)
+            return {"version": 5, "replica_moves": 10, "leader_moves": 0,
+                    "planned_replicas": [[1, 10], [2, 10], [3, 10]]}
+        status = build_status(node, addresses)
+        for entry, changes in zip(status["nodes"], nodes, strict=True):
+            entry |= changes
+        return status
+
+    with serve_admin_requests(len(nodes), build_reply) as addresses:
+        programs.run_command("slotkv", "cluster", "drain", "--node=0", "--seed", addresses[0])

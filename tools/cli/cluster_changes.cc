@@ -192,15 +192,19 @@ std::string DescribeDrainShortfall(const json& initial_status, const json& statu
     const NodeId id = node.at("id");
     if (planned_counts[id] <= node.at("target_replicas")) planned_counts.erase(id);
   }
+  const bool is_drained = std::ranges::any_of(status.at("nodes"), [&](const json& node) {
+    return node.at("id") == drained_node && node.at("replicas") == 0 &&
+           node.at("target_replicas") == 0;
+  });
   std::string text;
   for (const json& node : status.at("nodes")) {
     const NodeId id = node.at("id");
     const size_t count = node.at("replicas");
     const size_t target_count = node.at("target_replicas");
-    if (id == drained_node && count + target_count > 0) {
+    if (id == drained_node && !is_drained) {
       text += fmt::format("Node {} is not drained and keeps {} replicas. ", id,
                           std::max(count, target_count));
-    } else if (count < planned_counts[id] && (node.at("state") == "up" || count < target_count)) {
+    } else if (count < planned_counts[id] && (!is_drained || count < target_count)) {
       text += fmt::format("Node {} has {} replicas instead of the planned {}. ", id, count,
                           planned_counts[id]);
     }
