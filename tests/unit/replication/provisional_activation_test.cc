@@ -99,6 +99,17 @@ TEST_F(ProvisionalActivationTest, OldLeaderThatHasPromisedDoesNotCompleteASealAl
   EXPECT_EQ(Read(0, "k"), "v3");
 }
 
+TEST_F(ProvisionalActivationTest, OldLeaderThatHasPromisedAwaitsTheAnswerOfAFollowerThatItKeeps) {
+  ProposeAndWrite({1, 0, 2});
+  IsolatePair(1, 2);
+  ASSERT_EQ(Write(1, "k", "v3"), KeyStatus::kOk);
+  EXPECT_FALSE(Reconfigure({0, 2}));
+  Heal();
+  RunFor(seconds(1));
+  ASSERT_TRUE(Activate());
+  EXPECT_EQ(Read(0, "k"), "v3");
+}
+
 TEST_F(ProvisionalActivationTest, NextLeaderAwaitsTheLeaseOfTheProvisionalOne) {
   ProposeAndWrite({1, 0, 2});
   // The support for the old leader ends long before that for its successor.
