@@ -201,7 +201,7 @@ uint64_t ExtendChecksum(uint64_t checksum, const Rows& rows) {
 ImportResult ExecuteImport(Client& client, Client& row_client, RowSource& source,
                            const ImportPlan& plan, const ImportOptions& options) {
   if (plan.finished_result) {
-    if (plan.replaces_job) Job(client, plan.command).Finish();
+    if (plan.replaces_job) Job(client, plan.command).FinishImport(source.GetIdentity().contents_id);
     options.on_notice(std::string(kFinishedInputNotice));
     return *plan.finished_result;
   }
@@ -226,7 +226,8 @@ ImportResult ExecuteImport(Client& client, Client& row_client, RowSource& source
       // The run that this one has replaced must not write the rest of its input.
       if (row_count && replaced_checkpoint.GetState()) replaced_checkpoint.Remove();
     });
-    std::vector<protocol::JobRecord> unfinished_jobs = job.Finish();
+    std::vector<protocol::JobRecord> unfinished_jobs =
+        job.FinishImport(source.GetIdentity().contents_id);
     if (!row_count) ThrowFinishedRepetition("rows have changed since");
     return {result.table, *row_count, std::move(unfinished_jobs)};
   }

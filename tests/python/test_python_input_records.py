@@ -355,6 +355,16 @@ def test_equal_rows_can_be_imported_after_a_rollback_between_their_versions(clie
     assert read_values(client, table_name) == {1, 2}
 
 
+def test_second_import_of_a_dropped_version_refuses_no_new_input(client, table):
+    table.put_rows(IDS, make_rows(1))
+    version = client.create_version(table.name, "float32", 4)
+    for _ in range(2):
+        client.import_batches(f"{table.name}@{version.version}", [make_rows(2)])
+    client.drop_version(version)
+    client.import_batches(table.name, [make_rows(3)])
+    assert read_values(client, table.name) == {3}
+
+
 def test_second_import_keeps_the_run_that_it_replaces_from_resuming(shared_cluster, client, table,
                                                                     tmp_path):
     rows = make_rows(1)
