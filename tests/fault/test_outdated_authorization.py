@@ -1,14 +1,16 @@
 """A key pattern reaches no row of a table that the node did not know when it authorized the key."""
 
 import contextlib
+import itertools
 
 import numpy
 import pytest
 import redis
+from redis.crc import key_slot
 
 from harness.bulk import connect_native_client, import_client_package
 from harness.catalog import encode_row_key
-from harness.programs import TIMEOUT_SECONDS
+from harness.programs import TIMEOUT_SECONDS, wait_until
 
 ADMIN_PASSWORD, TEAM_PASSWORD = "admin s3cr3t", "team s3cr3t"
 IDS = range(48)
@@ -22,7 +24,7 @@ def connect_client(cluster, password):
 def create_cluster(cluster, directory, cores):
     (directory / "team").write_text(TEAM_PASSWORD)
     path = directory / "credentials.toml"
-    path.write_text('[team]\npassword_file = "team"\nwrite_keys = ["*"]\n')
+    path.write_text('[team]\npassword_file = "team"\nwrite_keys = ["*"]\nwrite = ["own"]\n')
     cluster.programs.environment["SLOTKV_PASSWORD"] = ADMIN_PASSWORD
     cluster.create(cores=cores, memory="128MiB", server_option=f"credentials-file={path}")
     cluster.wait_until_settled()
@@ -89,3 +91,20 @@ def test_key_pattern_still_reaches_ordinary_keys_of_that_form(cluster, tmp_path)
                 pipeline.getdel(key).exists(key).set(key, key).get("absent").get(key)
             assert pipeline.execute() == [reply for key in keys
                                           for reply in (key, 0, True, None, key)]
+
+
+def test_command_has_both_a_permitted_row_and_such_a_key(cluster, tmp_path):
+    def knows_table(team_client):
+        with contextlib.suppress(redis.ResponseError):
+            return team_client.execute_command("SLOTKV", "GETROWS", "own", 0)
+
+    create_cluster(cluster, tmp_path, cores=1)
+    with connect_client(cluster, ADMIN_PASSWORD) as client:
+        row_key = encode_row_key(client.create_table("own", "int8", 4).version, 0)
+    keys = (encode_row_key(2**40, row_id) for row_id in itertools.count())
+    key = next(key for key in keys if key_slot(key) == key_slot(row_key))
+    for node in range(3):
+        team_client = cluster.connect_to_node(node, password=TEAM_PASSWORD)
+        wait_until(lambda: knows_table(team_client))
+        team_client.mset({row_key: b"row%d" % node, key: b"key"})
+        assert team_client.mget(row_key, key) == [b"row%d" % node, b"key"]

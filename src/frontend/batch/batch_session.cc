@@ -410,7 +410,6 @@ size_t BatchSession::ProcessSingleWrite(std::string_view items) {
     write->frame_item_index = item_index_;
     write->request = item.header.request;
     write->catalog_checks = item.header.flags & protocol::kCatalogCheckMask;
-    write->requires_ordinary_keys = connection_.RequiresOrdinaryKey(mutation.key);
     write->update = item.update;
     write->client_deadline = deadline_;
     write->is_delayable = (header_.flags & protocol::kDelayableFlag) != 0;

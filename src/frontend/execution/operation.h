@@ -125,8 +125,9 @@ struct PendingRead final : Operation, io::Task, storage::FlashReadHandler {
     replication::ReadScope scope{};
     bool needs_leader = false;  // Under a grant, it has met an expired key or needs a time to live.
     bool is_bulk = false;
-    bool requires_ordinary_keys = false;  // It gets kUnavailable if a key belongs to a table.
-    replication::SlotRoute route;         // Of the last attempt. For kMoved, it names the leader.
+    // It gets kUnavailable if a key belongs to a table with a higher ID.
+    protocol::TableId last_authorized_table_id = protocol::kMaxTableId;
+    replication::SlotRoute route;  // Of the last attempt. For kMoved, it names the leader.
     uint32_t contention_count = 0;
     uint32_t flash_read_count = 0;      // Outstanding, or yet to start.
     uint32_t next_flash_index = 0;      // The lookups from this one on have started no flash read.

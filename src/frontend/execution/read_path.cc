@@ -285,8 +285,9 @@ PendingRead& ReadPath::CreateRead(RequestContext& context, OperationType type, S
   const char* key_address = read.keys.data();
   for (size_t index = 0; index < keys.size(); key_address += keys[index++].size()) {
     read.lookups[index] = {.key = {key_address, keys[index].size()}, .slot = slot};
-    read.state.requires_ordinary_keys |=
-        IsKeyRead(type) && context.RequiresOrdinaryKey(keys[index]);
+    if (IsKeyRead(type) && context.RequiresOrdinaryKey(keys[index])) {
+      read.state.last_authorized_table_id = context.GetLastAuthorizedTableId();
+    }
   }
   context.ChargeOperation(read, GetKeyBytes(read), true);
   return read;
@@ -399,7 +400,8 @@ void ReadPath::AttemptRead(PendingRead& read) {
   const SlotRoute slot_route = gate_.GetRoute(read.GetSlot());
   confirmations_.MonitorAppendTimes(state.time);
   const std::span<Lookup> lookups(read.lookups.data(), read.lookups.size());
-  state.needs_leader |= state.requires_ordinary_keys;
+  const bool is_restricted = state.last_authorized_table_id != protocol::kMaxTableId;
+  state.needs_leader |= is_restricted;
   const ReadScope scope =
       state.has_met_corruption || state.needs_leader ? ReadScope::kLeader : state.scope;
   ReadTicket ticket =
@@ -428,8 +430,7 @@ void ReadPath::AttemptRead(PendingRead& read) {
   }
   state.status = ReadStatus::kHeld;
   state.route = route;
-  if (state.requires_ordinary_keys && verdict == Verdict::kValid && !CheckOrdinaryKeys(read))
-    return;
+  if (is_restricted && verdict == Verdict::kValid && !CheckOrdinaryKeys(read)) return;
   if (verdict == Verdict::kMoved) {
     state.status = ReadStatus::kMoved;
   } else if (verdict == Verdict::kAwaitsSlot) {
@@ -464,8 +465,9 @@ bool ReadPath::CheckOrdinaryKeys(PendingRead& read) const {
     return false;
   }
   const protocol::NameIndex& names = node_.context.write_sinks[core]->GetTables().GetNames();
-  const bool has_row = std::ranges::any_of(
-      read.lookups, [&](const Lookup& lookup) { return names.MayBelongToTable(lookup.key); });
+  const bool has_row = std::ranges::any_of(read.lookups, [&](const Lookup& lookup) {
+    return names.MayBelongToLaterTable(lookup.key, read.state.last_authorized_table_id);
+  });
   if (has_row) read.state.status = ReadStatus::kUnavailable;
   return !has_row;
 }

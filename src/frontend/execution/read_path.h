@@ -113,8 +113,8 @@ class ReadPath {
   void LookUpServedKeys();
   // Makes one attempt on this core and sets the status of `read`.
   void AttemptRead(PendingRead& read);
-  // Returns whether no key of `read` belongs to a table. Otherwise it fails the read, or makes its
-  // next attempt run on the owner core.
+  // Returns whether no key of `read` belongs to a later table. Otherwise it fails the read, or
+  // makes its next attempt run on the owner core.
   bool CheckOrdinaryKeys(PendingRead& read) const;
   // Leaves `read` to the leader at a follower. On the owner core, starts the deletes that it has to
   // await.

@@ -73,6 +73,7 @@ class RequestContext {
   void RestrictRowKeys(const protocol::NameIndex* names) {
     last_authorized_table_id_ = names != nullptr ? names->GetLastTableId() : protocol::kMaxTableId;
   }
+  protocol::TableId GetLastAuthorizedTableId() const { return last_authorized_table_id_; }
   bool HasRestrictedRowKeys() const { return last_authorized_table_id_ != protocol::kMaxTableId; }
   // Returns whether the current request may access `key` only while it belongs to no table.
   bool RequiresOrdinaryKey(std::string_view key) const {

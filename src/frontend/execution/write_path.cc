@@ -235,7 +235,7 @@ bool WritePath::StartWrites(RequestContext& context, std::span<const PlainWrite>
     part.frame_item_index = write.frame_item_index;
     part.slot = write.slot;
     part.is_retry = write.is_retry;
-    part.requires_ordinary_keys = context.RequiresOrdinaryKey(write.mutation.key);
+    part.last_authorized_table_id = context.GetLastAuthorizedTableId();
     part.is_delayable = write.is_delayable;
     part.catalog_checks = write.catalog_checks;
     part.update = write.update;
@@ -306,7 +306,7 @@ PendingWrite& WritePath::QueueWrite(RequestContext& context, const WriteRequest&
   write.buffer = buffers_.Allocate(GetBufferBytes(request, part_count));
   write.buffer_bytes = buffers_.GetCapacity(GetBufferBytes(request, part_count));
   write.GetPart(0) = {{.slot = request.slot}, &write};
-  write.requires_ordinary_keys = context.HasRestrictedRowKeys();
+  write.last_authorized_table_id = context.GetLastAuthorizedTableId();
   write.other_parts = {reinterpret_cast<WritePart*>(write.buffer.get()), part_count - 1};
   std::ranges::uninitialized_default_construct(write.other_parts);
   write.answered_parts = {};

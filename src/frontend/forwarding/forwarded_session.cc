@@ -47,6 +47,12 @@ size_t ForwardedSession::ProcessInput(std::string_view input) {
 }
 
 bool ForwardedSession::ExecuteRequest(std::string_view body, Instant now) {
+  last_authorized_table_id_ = protocol::kMaxTableId;
+  if ((header_.flags & ForwardedHeader::kTableIdFlag) != 0) {
+    if (body.size() < sizeof(protocol::TableId)) return false;
+    last_authorized_table_id_ = LoadFixed<protocol::TableId>(body.data());
+    body.remove_prefix(sizeof(protocol::TableId));
+  }
   std::optional<ForwardedWrite> write;
   std::vector<std::string_view>& keys = core_.GetCommand().arguments;
   if (IsWrite(header_.type)) write = DecodeWrite(header_, body);
@@ -123,7 +129,7 @@ void ForwardedSession::StartWrite(const ForwardedWrite& forwarded, Instant deadl
   write->SetOrigin(forwarded.origin);
   write->resp_position = source.resp_position;
   write->is_retry = source.is_retry;
-  write->requires_ordinary_keys = (header_.flags & ForwardedHeader::kOrdinaryKeysFlag) != 0;
+  write->last_authorized_table_id = last_authorized_table_id_;
   write->has_successor = source.has_successor;
   write->time_to_live_ms = source.time_to_live_ms;
   write->unix_expiry_time_ms = source.unix_expiry_time_ms;
@@ -143,7 +149,7 @@ void ForwardedSession::StartRead(std::span<const std::string_view> keys, Instant
   PendingRead& read = path.CreateRead(connection_, header_.type, header_.slot, keys);
   AddOperation(read);
   read.state.client_deadline = deadline;
-  read.state.requires_ordinary_keys = (header_.flags & ForwardedHeader::kOrdinaryKeysFlag) != 0;
+  read.state.last_authorized_table_id = last_authorized_table_id_;
   read.state.max_value_bytes =
       header_.max_reply_bytes -
       std::min<size_t>(header_.max_reply_bytes, GetReplyOverheadBytes(keys.size()));

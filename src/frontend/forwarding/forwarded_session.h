@@ -47,7 +47,8 @@ class ForwardedSession final : public Session {
 
   Connection& connection_;
   Core& core_;
-  ForwardedHeader header_;  // Of the current request.
+  ForwardedHeader header_;                                              // Of the current request.
+  protocol::TableId last_authorized_table_id_ = protocol::kMaxTableId;  // The same.
   uint32_t first_run_tag_ = 0;
   bool is_run_interrupted_ = false;  // The rest of the current run is refused.
   // The current run's last read, while it is held or queued. `next_reply` links a run's reads.

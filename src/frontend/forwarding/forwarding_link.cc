@@ -117,6 +117,13 @@ void ForwardingLink::EncodeRequest(const Request& request, Instant now) {
                  (is_resp3 ? ForwardedHeader::kResp3Flag : 0);
   header.timing.send_time_ns = now.time_since_epoch().count();
   request_prefix_.resize(sizeof(header));
+  const protocol::TableId table_id =
+      IsWrite(operation.type) ? static_cast<PendingWrite&>(operation).last_authorized_table_id
+                              : static_cast<PendingRead&>(operation).state.last_authorized_table_id;
+  if (table_id != protocol::kMaxTableId) {
+    header.flags |= ForwardedHeader::kTableIdFlag;
+    AppendFixed(request_prefix_, table_id);
+  }
   auto& [prefix, expected_value, contents] = pieces_.emplace();
   if (IsWrite(operation.type)) {
     auto& write = static_cast<PendingWrite&>(operation);
@@ -125,14 +132,12 @@ void ForwardingLink::EncodeRequest(const Request& request, Instant now) {
       write.rule->previous_value.clear();
       expected_value = write.rule->expected_value;
     }
-    if (write.requires_ordinary_keys) header.flags |= ForwardedHeader::kOrdinaryKeysFlag;
     header.timing.timeout_ns = kWriteAttemptTimeout.count();
     AppendFixed(request_prefix_, EncodeWriteFields(write));
     contents = write.mutations;
   } else {
     auto& read = static_cast<PendingRead&>(operation);
     read.values.clear();
-    if (read.state.requires_ordinary_keys) header.flags |= ForwardedHeader::kOrdinaryKeysFlag;
     header.timing.timeout_ns = kReadAttemptTimeout.count();
     header.key_count = read.lookups.size();
     for (const storage::Lookup& lookup : read.lookups) {

@@ -20,7 +20,7 @@ inline constexpr size_t kMaxRunSize = 128;
 struct ForwardedHeader {
   static constexpr uint8_t kContinuesRunFlag = 1;  // The previous request is of the same run.
   static constexpr uint8_t kResp3Flag = 2;
-  static constexpr uint8_t kOrdinaryKeysFlag = 4;  // It sets `requires_ordinary_keys`.
+  static constexpr uint8_t kTableIdFlag = 4;  // The body begins with `last_authorized_table_id`.
   static constexpr size_t kMaxBodyBytes = protocol::kMaxRequestBytes;
 
   OperationType type{};  // Never protocol::kBatchMagic, with which a FetchLink begins.

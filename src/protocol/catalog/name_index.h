@@ -33,9 +33,10 @@ class NameIndex {
     return entry == job_table_names_.end() ? nullptr : &entry->second;
   }
 
-  // Returns whether `key` starts with the ID of a record, or may do so without the catalog.
-  bool MayBelongToTable(std::string_view key) const {
-    return !has_catalog_ || table_names_.contains(DecodeRowKeyPrefix(key));
+  // Returns whether `key` starts with an ID above `table_id` that has a record, or may have one.
+  bool MayBelongToLaterTable(std::string_view key, TableId table_id) const {
+    const TableId key_id = DecodeRowKeyPrefix(key);
+    return key_id > table_id && (!has_catalog_ || table_names_.contains(key_id));
   }
 
   TableId GetLastTableId() const { return last_table_id_; }

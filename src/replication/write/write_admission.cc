@@ -319,9 +319,11 @@ KeyStatus WriteAdmission::CheckSpace(const WriteOperation& operation) {
 
 KeyStatus WriteAdmission::CheckCatalog(const WriteOperation& operation) const {
   for (ByteReader reader(operation.mutations);
-       operation.requires_ordinary_keys && !reader.IsAtEnd();) {
+       operation.last_authorized_table_id != protocol::kMaxTableId && !reader.IsAtEnd();) {
     const std::string_view key = protocol::ReadMutation(reader).key;
-    if (tables_->GetNames().MayBelongToTable(key)) return KeyStatus::kUnavailable;
+    if (tables_->GetNames().MayBelongToLaterTable(key, operation.last_authorized_table_id)) {
+      return KeyStatus::kUnavailable;
+    }
   }
   // A restore has a token, and writes the keys of its dump that belong to no table unchecked.
   if (operation.catalog_checks == 0) {

@@ -5,6 +5,7 @@
 
 #include "base/types.h"
 #include "protocol/batch_format.h"
+#include "protocol/catalog/row_key.h"
 #include "protocol/mutation.h"
 #include "protocol/row/row_update.h"
 #include "replication/clock/slot_time.h"
@@ -63,8 +64,9 @@ struct WriteOperation {
   // A later write of its client may be appended before this one's result has arrived. A failure is
   // then logged, so that a retry is not evaluated after that write.
   bool has_successor = false;
-  bool is_delayable = false;            // See CommitWindow.
-  bool requires_ordinary_keys = false;  // It gets kUnavailable if a key belongs to a table.
+  bool is_delayable = false;  // See CommitWindow.
+  // It gets kUnavailable if a key belongs to a table with a higher ID.
+  protocol::TableId last_authorized_table_id = protocol::kMaxTableId;
 
   // The result: kOk, kMoved, kUnavailable, kUnknownOutcome, kRequestIdRejected, kDiskFull,
   // kIndexFull, kConditionFailed, kPossibleResend, a refusal by the catalog or a failure of

@@ -36,8 +36,8 @@ class CatalogRefusalTest : public testing::TestWithParam<ReadMode>, protected Sc
     protocol::AppendMutation(write.mutations,
                              {.key = protocol::EncodeRowKeyPrefix(table_id), .value = "x"});
     write.operation = {kTestSlot, is_retry_, {7, 1000}, write.mutations, &write};
-    write.operation.catalog_checks = requires_ordinary_keys_ ? 0 : protocol::kRowFlag;
-    write.operation.requires_ordinary_keys = requires_ordinary_keys_;
+    write.operation.catalog_checks = catalog_checks_;
+    write.operation.last_authorized_table_id = last_authorized_table_id_;
     GetReplicator(node).SubmitWrite(write.operation, GetTime());
     GetReplicator(node).FlushWrites(GetTime());
     RunFor(kStepDuration);
@@ -45,7 +45,8 @@ class CatalogRefusalTest : public testing::TestWithParam<ReadMode>, protected Sc
   }
 
   bool is_retry_ = true;
-  bool requires_ordinary_keys_ = false;
+  uint64_t catalog_checks_ = protocol::kRowFlag;
+  protocol::TableId last_authorized_table_id_ = protocol::kMaxTableId;
 
  private:
   std::list<ScriptedWrite> writes_;
@@ -99,7 +100,8 @@ TEST_P(CatalogRefusalTest, IrreversibleRefusalNeedsNoCommit) {
 
 TEST_P(CatalogRefusalTest, WriteOfAnOrdinaryKeyReachesNoTable) {
   SetRole({0, 1, 2}, VersionRole::kPublished);
-  requires_ordinary_keys_ = true;
+  catalog_checks_ = 0;
+  last_authorized_table_id_ = kTableId - 1;
   EXPECT_EQ(PutRow(0).status, KeyStatus::kUnavailable);
   EXPECT_THAT(GetPartition(0).GetDisk().contents, testing::IsEmpty());
   EXPECT_EQ(PutRow(0, kTableId + 1).status, KeyStatus::kOk);
