@@ -356,6 +356,23 @@ TEST_P(LimitsTest, WritersThatDoNotReadDelayNoEvictableClient) {
   EXPECT_LT(GetStatistic("mem_clients_normal"), GetStatistic("mem_clients_limit") + kMiB);
 }
 
+TEST_P(LimitsTest, StalledClientsThatWriteLaterDoNotKeepTheParkedReserve) {
+  AddStalledWriters();
+  const std::string get = "GET large\r\n";
+  const std::string large_set = EncodeCommand({"SET", "a", max_value_});
+  const std::array pipelines = {get + "SET a 1\r\n" + get, large_set + get, get + large_set + get};
+  for (const std::string& commands : pipelines) {
+    for (int index = 0; index < 5; ++index) {
+      TestClient& client = Connect();
+      client.GetStream().PauseInput();
+      client.Send(commands);
+    }
+    world_.RunFor(3s);
+    ExpectPromptLargeRequests();
+    EXPECT_LT(GetStatistic("mem_clients_normal"), GetStatistic("mem_clients_limit") + kMiB);
+  }
+}
+
 TEST_P(LimitsTest, ReaderBesideStalledWritersStartsNoWriteWhileItHoldsTheReserve) {
   AddStalledWriters();
   // The socket takes most of one of these replies, so the rest is too short to pause the
