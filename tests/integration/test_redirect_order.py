@@ -1,6 +1,7 @@
 """The order of commands, and scans, with resp_topology = "leaders" while a slot moves."""
 
 import socket
+import time
 
 import pytest
 import redis.crc
@@ -70,13 +71,13 @@ def test_client_with_an_old_map_misses_no_key_of_a_new_node(cluster, key):
         "a restart forgets the former slots, unless the new process loses one", strict=False))])
 def test_scans_of_one_node_after_another_miss_no_moved_slot(cluster, key, restarts):
     assert cluster.connect_to_node(1).set(key, "value")
-    keys = list(cluster.connect_to_node(0).scan_iter())
+    keys = [name for node in (0, 2) for name in cluster.connect_to_node(node).scan_iter()]
     move_key_to_first_node(cluster, key)
     if restarts:
-        cluster.run_local("stop-node", "--node", 1)
+        cluster.kill_processes(1)
+        time.sleep(3)  # After the failover, the new process starts without slots.
         cluster.run_local("start")
         cluster.wait_until_settled()
-    for node in (1, 2):
-        keys += cluster.connect_to_node(node).scan_iter()
+    keys += cluster.connect_to_node(1).scan_iter()
     with expect_known_bug():
         assert keys == [key]

@@ -58,8 +58,9 @@ def test_resend_beside_an_idle_pool_with_longer_pipelines_revives_no_key(cluster
             for begin in range(0, len(writes), 40):
                 assert set(send_in_pieces(connection, reader, writes[begin:begin + 40])) == {OK}
                 time.sleep(0.8)
+            # The pool has crowded the filter, which can refuse any new write after the loss.
+            assert run_pipeline(observer, [("DEL", key) for key in KEYS[:200]]) == [1] * 200
             reset_connection(cluster, connection)
-        assert run_pipeline(observer, [("DEL", key) for key in KEYS[:200]]) == [1] * len(writes)
         with connect_to_node(cluster, OBSERVER) as (connection, reader):
             assert set(send_in_pieces(connection, reader, writes)) == {REFUSAL}
 

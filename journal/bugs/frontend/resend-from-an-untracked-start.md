@@ -47,7 +47,8 @@ The tracked starts stay, because they need no memory per write, and so outlast a
 alternating run of `redis-benchmark` on three nodes of 512 MiB, pipelined `SET`s went from 52,400 to 48,100 per second, single ones of 600 bytes
 from 12,500 to 14,700. For 60 s after a connection is lost, a new connection of that address gets `UNKNOWNOUTCOME` for a write of the series that
 it repeats on purpose, and for false matches. After 50,000 writes on nodes of 64 MiB, ten new connections got 4 errors in 10,000 writes, and none
-on nodes of 512 MiB. A graceful stop counts as a loss.
+on nodes of 512 MiB. A graceful stop counts as a loss. These figures are of the first version, with half the load on the filter. The test of the idle pool at
+first deleted its keys after the loss, and met such a false match in 2 of 7 runs; it now deletes them before.
 
 **Two regressions of the first version.** An independent model tester of the fix found both within minutes.
 
@@ -57,7 +58,7 @@ on nodes of 512 MiB. A graceful stop counts as a loss.
 | 6,000 open connections each repeat one such `SET`. | Nearly all were refused, without a fault. | The series that did not fit counted as one lost connection, so that none would be forgotten. | The shortest are dropped. Asking each receiving core whether it has lost any connection would keep both properties, and was not built. |
 
 **Still open.** That limit and the last three options are the remaining gaps. A resend from an untracked start is applied if it follows a new write on its
-connection, repeats a write within itself, comes from another address, was first sent in pieces of under 512 bytes or over 60 s ago, or exceeds what a copy or
+connection (or one whose first attempt had failed), repeats a write within itself, comes from another address, was first sent in pieces of under 512 bytes or over 60 s ago, or exceeds what a copy or
 the replay window holds. Each is the trade-off of the proof, decided for the new write because it would otherwise fail in plain use.
 
 **Tests.** `tests/integration/test_slow_pipelines.py`, `test_resend_from_the_middle_revives_no_key` and `OriginSeriesTest`. All of the first two that expect a
