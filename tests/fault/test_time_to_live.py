@@ -163,7 +163,6 @@ def test_writes_during_a_pause_of_the_leader_delay_no_other_key(cluster, tmp_pat
         connection.send_command("SET", key, "value", "EX", HOUR_SECONDS)
     leader.resume()
     assert all(read_acceptance(connection) for _ in later_keys)
-    etcd.resume()
 
     def check_remaining_times():
         start_time = time.monotonic()
@@ -173,6 +172,7 @@ def test_writes_during_a_pause_of_the_leader_delay_no_other_key(cluster, tmp_pat
 
     check_remaining_times()
     cluster.kill_processes(0)
+    etcd.resume()
     # Without the library, the node's clock would jump ahead within one boot.
     cluster.run_local("start", environment={"LD_PRELOAD": str(tmp_path / "clock.so"),
                                             "PAUSE_FILE": str(offset_path)})
