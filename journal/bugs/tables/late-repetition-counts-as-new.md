@@ -28,3 +28,5 @@ My first version also kept the record of a run that had sent nothing. A constant
 **What remains.** An import that finished under 0.4.0 counts as new again once a later import of its IDs has run, or 1,024 jobs have ended. One of an earlier release always does. Its contents are stored nowhere, so protecting it for longer would refuse every later import of those IDs, or of any IDs. `test_finished_import_is_recognized_after_a_later_one` is expected to fail.
 
 **Tests.** `test_repeated_batches_keep_a_successor_that_began_with_their_sent_rows`, `tests/python/test_python_forgotten_inputs.py` and `tests/compatibility/test_released_imports.py` fail without the fix. `HashFilterTest` checks the rate at a million.
+
+`test_lifecycles_match_the_model` runs real imports, restores and drops on one reused name, with kills, late repetitions and late catalog commands. It found no new bug. With the check of an import's records removed, all three of its seeds fail, and with that of a restore's, two.
