@@ -33,9 +33,9 @@ class AgentHost {
   virtual absl::Status CheckCluster(const std::string& /*cluster_id*/) const {
     return absl::OkStatus();
   }
-  // Fails if the node's logs are from another history than etcd's `map`. `stored_version` is the
-  // version of the node's own map.
-  virtual absl::Status CheckHistory(MapVersion /*stored_version*/,
+  // Fails if the node's logs are from another history than etcd's `map`. `stored_map` is the
+  // node's own.
+  virtual absl::Status CheckHistory(const protocol::SlotMap& /*stored_map*/,
                                     const protocol::SlotMap& /*map*/) const {
     return absl::OkStatus();
   }

@@ -4,23 +4,25 @@
 
 #include <absl/status/status.h>
 
+#include <vector>
+
 #include "protocol/slot_map.h"
 #include "storage/partition.h"
 
 namespace slotkv::server {
 
-// The slot of a partition whose committed entries reach the highest epoch.
-struct NewestCommit {
+// The epoch of a slot's last committed entry.
+struct LastCommit {
   SlotId slot = 0;
   Epoch epoch = 0;
 };
 
-// Threads: the core of `partition`.
-NewestCommit FindNewestCommit(const storage::Partition& partition, size_t partition_index,
-                              size_t partition_count);
+// Omits the slots without a commit. Threads: the core of `partition`.
+std::vector<LastCommit> ListLastCommits(const storage::Partition& partition, size_t partition_index,
+                                        size_t partition_count);
 
-// Fails if no history of `map` explains `commit`. `stored_version` is that of the node's own map.
-absl::Status CheckNewestCommit(NewestCommit commit, size_t partition_index,
-                               MapVersion stored_version, const protocol::SlotMap& map);
+// Fails if neither `stored_map`, which is the node's own, nor etcd's `map` explains `commit`.
+absl::Status CheckLastCommit(LastCommit commit, size_t partition_index,
+                             const protocol::SlotMap& stored_map, const protocol::SlotMap& map);
 
 }  // namespace slotkv::server

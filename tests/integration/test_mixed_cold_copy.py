@@ -2,45 +2,75 @@
 
 import shutil
 
+from harness.programs import wait_until
+
 PARTITION_FILE = "partition-0.data"
+SPARE_NODE = 3
+MAX_VERSION_GAP = 2**20  # A node's start skips a random count of map versions.
 
 
-def test_file_of_a_discarded_history_reverts_no_write(cluster, tmp_path):
-    def save_cluster(name):
-        cluster.programs.run_command("cp", "-a", cluster.directory, tmp_path / name)
+def save_cluster(cluster, path):
+    cluster.programs.run_command("cp", "-a", cluster.directory, path)
 
-    def restore_cluster(name):
-        shutil.rmtree(cluster.directory)
-        cluster.programs.run_command("cp", "-a", tmp_path / name, cluster.directory)
 
-    def write_value(value):
-        """Runs the cluster for one put, and returns the version of its map."""
-        cluster.run_local("start")
-        cluster.wait_until_settled()
-        cluster.connect_to_cluster().set("key", value)
-        version = cluster.get_cluster_status()["version"]
-        cluster.run_local("stop")
-        return version
+def restore_cluster(cluster, path):
+    shutil.rmtree(cluster.directory)
+    cluster.programs.run_command("cp", "-a", path, cluster.directory)
 
-    cluster.create(cores=1)
+
+def write_value(cluster, value):
+    """Runs the cluster for one put, and returns the version of its map."""
+    cluster.run_local("start")
+    cluster.wait_until_settled()
+    cluster.connect_to_cluster().set("key", value)
+    version = cluster.get_cluster_status()["version"]
     cluster.run_local("stop")
-    save_cluster("copy")
-    write_value("acknowledged")
-    save_cluster("kept")
-    kept_version = write_value("acknowledged")
-    restore_cluster("copy")
-    while write_value("discarded") <= kept_version:  # Each start skips a random count of versions.
-        pass
-    path = cluster.get_data_directory(2) / PARTITION_FILE
-    path.rename(tmp_path / PARTITION_FILE)
-    restore_cluster("kept")
-    (tmp_path / PARTITION_FILE).replace(path)
+    return version
 
+
+def discard_history(cluster, tmp_path, version_margin):
+    """Returns node 2's directory of a history with higher epochs, and its map's version."""
+    cluster.run_local("stop")
+    save_cluster(cluster, tmp_path / "copy")
+    kept_version = write_value(cluster, "acknowledged")
+    save_cluster(cluster, tmp_path / "kept")
+    restore_cluster(cluster, tmp_path / "copy")
+    while (version := write_value(cluster, "discarded")) <= kept_version + version_margin:
+        pass
+    directory = cluster.get_data_directory(2).rename(tmp_path / "discarded")
+    restore_cluster(cluster, tmp_path / "kept")
+    return directory, version
+
+
+def check_refusal_and_recovery(cluster):
     for _ in range(2):  # The first refusal must not hide the mismatch from the second start.
         result = cluster.run_local("start", expected_status=1)
         assert f"{PARTITION_FILE} has a commit of slot" in result.stderr
-    path.unlink()
+    (cluster.get_data_directory(2) / PARTITION_FILE).unlink()
     cluster.run_local("start")
     cluster.wait_until_settled()
     assert cluster.connect_to_cluster().get("key") == b"acknowledged"
     cluster.run_cli("cluster", "verify")
+
+
+def test_file_of_a_discarded_history_reverts_no_write(cluster, tmp_path):
+    cluster.create(cores=1)
+    directory, _ = discard_history(cluster, tmp_path, version_margin=1000)
+    (directory / PARTITION_FILE).replace(cluster.get_data_directory(2) / PARTITION_FILE)
+    check_refusal_and_recovery(cluster)
+
+
+def test_discarded_history_below_the_map_version_reverts_no_write(cluster, tmp_path):
+    """The restarts of a node without slots raise the map's version, but no epoch."""
+    cluster.create(cores=1)
+    cluster.run_local("add-node")
+    directory, version = discard_history(cluster, tmp_path, 4 * MAX_VERSION_GAP + 1000)
+    cluster.run_local("start")
+    cluster.wait_until_settled()
+    while cluster.get_cluster_status()["version"] <= version + 1000:
+        cluster.run_local("stop-node", "--node", SPARE_NODE)
+        cluster.run_local("start-node", "--node", SPARE_NODE)
+    wait_until(cluster.are_all_nodes_up)
+    cluster.kill_processes(0, 1, 2, SPARE_NODE)
+    (directory / PARTITION_FILE).replace(cluster.get_data_directory(2) / PARTITION_FILE)
+    check_refusal_and_recovery(cluster)

@@ -199,7 +199,7 @@ absl::Status MetadataClient::HandleStoredMap(const MapPointer& known_map, Stored
     SetState(MetadataState::kStale, status);
     FenceStore(known_map, std::move(stored));
   } else if (known_map && !is_polling_ &&
-             !(status = host_.CheckHistory(known_map->version, *stored.map)).ok()) {
+             !(status = host_.CheckHistory(*known_map, *stored.map)).ok()) {
     // The node must not store `stored.map`, whose version would hide the mismatch.
     on_fatal_error_(status);
   } else {
