@@ -24,5 +24,6 @@ Writing each such put again with a later time was the alternative. It was reject
 - The followers get a stamp that lacks the pause. The slot's next expiring write or change of leader corrects them, but a crash of the leader before that loses the pause.
 
 **Cost.** Except in `lease` mode, such a write takes one more round trip. A delayable one requests it when it is queued, so that the commit window hides it.
+On loopback, at a load average of 140, three alternating runs of test builds showed no cost above the noise: 52, 44 and 61 thousand expiring puts per second before, and 31, 62 and 69 afterwards, each within 15% of its plain puts.
 
 **Tests.** `test_writes_during_a_pause_of_the_leader_delay_no_other_key`, `PutThatWasSentDuringAPauseDelaysNoOtherKey`, `PauseAfterArrivalTest` and `ClockConfirmationTest`.

@@ -15,7 +15,7 @@ With it, the same script takes 13 to 14.5 s at a load average near 100, against 
 
 A registration now says whether the node found a slot map on its disk. A voter that has returned without one replaces no substitute, and is the last choice for a pending configuration, also in a cold start.
 It is only a hint, in a spare bit of the node's record. A node that has lost only its partition files is still found by its leader's report.
-At a load average near 180, the script then took 11 to 15 s in three runs, against 16 and 31 s if the node stayed down. Both exceed its limit of 10 s: the slots wait for the catch-up of the only other replica.
+At a load average near 180, the script then took 11 to 15 s in three runs, against 16 and 31 s if the node stayed down. Both exceed its limit of 10 s: the slots wait for the catch-up of the only other replica. On otherwise idle processors, both held in one run each.
 
 **The same with an old disk.** An independent model tester of the control plane restarted two voters, the first on an old copy of its directory. Slots took no put for 21 s, until that node had replayed their logs, although the second was current.
 A leader now also reports a pending voter that has lacked commits for a second, if another follower has them all. That condition avoids the exchange and return that was rejected above.

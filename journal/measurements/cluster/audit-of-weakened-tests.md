@@ -9,7 +9,7 @@ An independent model reviewer read the diffs of 0.4.0, and listed the changes th
 | `test_equal_writes.py` retried until a round passed | Restored: one round without a retry. Checked. |
 | The stream checker accepted any duplicate put after any repair | Restored: only at the slot and sequence of a repair. Checked. |
 | A consumer's backlog had no total limit | Restored: 30 s and 3 s per MiB of a partition. Checked. |
-| `MapConfirmationTest` skipped histories that roll back | It excuses only the documented assumption, at most once in 20,000 histories. Checked. **The model lacks the two new rules of the quorum set.** |
+| `MapConfirmationTest` skipped histories that roll back | It excuses only the documented assumption, at most once in 20,000 histories. Checked. It now also draws a rack with half of the nodes, and a new cluster, and found no rollback in either. |
 | `test_differential.py` avoided the resend guard | Restored: 1,000 commands from the first address follow the crash. Checked. |
 | The resend trial cut its link earlier with a small guard | Restored. Checked. |
 | The resend trial's global counter of probes | Unchanged: the trial has no other writer, so the counter's growth is that attempt's. |
