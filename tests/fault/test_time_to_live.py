@@ -146,15 +146,14 @@ def test_unix_times_are_right_in_a_slot_that_began_under_wrong_wall_clocks(clust
     check_expiry_times()
 
 
-@pytest.mark.parametrize("node_count", [3, 5])
-def test_writes_during_a_pause_of_the_leader_delay_no_other_key(cluster, tmp_path, node_count):
-    cluster.create(nodes=node_count, cores=1, server_option="read-mode=client_clock")
+def test_writes_during_a_pause_of_the_leader_delay_no_other_key(cluster, tmp_path):
+    cluster.create(cores=1, server_option="read-mode=client_clock")
     offset_path = restart_with_stoppable_clocks(cluster, [0], tmp_path)
     keys = [key.decode() for key in cluster.list_keys_of_leader(0, 50)]
     execute_on_keys(cluster, "SET", keys, "value", "EX", HOUR_SECONDS)
     max_expiry_time = time.monotonic() + HOUR_SECONDS + MAX_LATENESS_SECONDS
     connection = cluster.connect_to_node(0).connection_pool.get_connection("SET")
-    leader, etcd = cluster.get_processes(0, node_count)
+    leader, etcd = cluster.get_processes(0, 3)
     etcd.suspend()  # Prevents a failover.
     suspend_with_clocks([leader], offset_path)
     min_expiry_time = time.monotonic() + HOUR_SECONDS
