@@ -115,8 +115,9 @@ enum class EntryType : uint8_t {
   kDiskFull = 2,
   kIndexFull = 3,
   kTableReplaced = 4,
+  kRowSizeMismatch = 5,
 };
-inline constexpr size_t kEntryTypeCount = 5;
+inline constexpr size_t kEntryTypeCount = 6;
 
 inline constexpr size_t kMaxAbsorbedCount = 63;
 

@@ -666,9 +666,10 @@ BatchSession::Result BatchSession::GetResult(const Operation& operation) const {
 
 inline BatchSession::Result BatchSession::GetWriteResult(const WritePart& write) const {
   if (write.status == KeyStatus::kMoved) return GetMovedResult(write.slot, write.leader);
-  const bool is_final_refusal = write.is_retry && (write.status == KeyStatus::kDiskFull ||
-                                                   write.status == KeyStatus::kIndexFull ||
-                                                   write.status == KeyStatus::kTableReplaced);
+  const bool is_final_refusal =
+      write.is_retry &&
+      (write.status == KeyStatus::kDiskFull || write.status == KeyStatus::kIndexFull ||
+       write.status == KeyStatus::kTableReplaced || write.status == KeyStatus::kRowSizeMismatch);
   return {.status = write.status,
           .accepted_timestamp_ms = write.accepted_timestamp_ms,
           .flags = is_final_refusal ? protocol::kFinalRefusalFlag : uint8_t{0}};

@@ -25,8 +25,12 @@ struct WriteDecision {
 
 // The status of a request, by the type of its entry.
 inline constexpr std::array<protocol::KeyStatus, protocol::kEntryTypeCount> kEntryStatuses = {
-    protocol::KeyStatus::kOk, protocol::KeyStatus::kConditionFailed, protocol::KeyStatus::kDiskFull,
-    protocol::KeyStatus::kIndexFull, protocol::KeyStatus::kTableReplaced};
+    protocol::KeyStatus::kOk,
+    protocol::KeyStatus::kConditionFailed,
+    protocol::KeyStatus::kDiskFull,
+    protocol::KeyStatus::kIndexFull,
+    protocol::KeyStatus::kTableReplaced,
+    protocol::KeyStatus::kRowSizeMismatch};
 
 // That its result is in range is the condition of a row update.
 inline protocol::KeyStatus GetEntryStatus(protocol::EntryType type, bool is_update) {

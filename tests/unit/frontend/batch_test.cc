@@ -146,7 +146,8 @@ TEST_F(BatchTest, EachWriteHasItsOwnStatus) {
 }
 
 TEST_F(BatchTest, RefusalOfARetryIsFinal) {
-  for (const KeyStatus status : {KeyStatus::kDiskFull, KeyStatus::kTableReplaced}) {
+  for (const KeyStatus status :
+       {KeyStatus::kDiskFull, KeyStatus::kTableReplaced, KeyStatus::kRowSizeMismatch}) {
     GetNode().write_status = status;
     TestClient& client = Connect();
     client.Send(EncodeWrites(1, {{MutationType::kPut, "k", "v"}}, protocol::kRetryFlag));

@@ -166,6 +166,21 @@ TEST_F(RowUpdateTest, FailedRetryDecidesALateFirstAttempt) {
   EXPECT_EQ(GetCommittedValue(), 10);
 }
 
+TEST_F(RowUpdateTest, RetryThatMeetsAWrongSizeDecidesALateFirstAttempt) {
+  MoveToFlash(4096);
+  const ScriptedWrite& retry = SubmitAddition(1, {.nonce = 7, .is_retry = true});
+  RunFor(milliseconds(10));
+  GetReader(0).CompleteFirstRead("two");
+  RunFor(milliseconds(10));
+  EXPECT_EQ(retry.status, KeyStatus::kRowSizeMismatch);
+
+  MoveToFlash(8192);  // The row has been replaced.
+  const ScriptedWrite& first_attempt = SubmitAddition(1, {.nonce = 7});
+  RunFor(milliseconds(10));
+  if (GetReader(0).GetReadCount() > 0) CompleteRead(10);
+  EXPECT_EQ(first_attempt.status, KeyStatus::kRowSizeMismatch);
+}
+
 TEST_F(RowUpdateTest, NewLeaderDeduplicatesAnAbsorbedUpdate) {
   MoveToFlash(4096);
   for (const uint64_t nonce : {1, 2, 3}) SubmitAddition(1, {.nonce = nonce});
