@@ -24,7 +24,7 @@ def test_redis_py_recovers_from_a_redirect_to_a_dead_node(cluster):
     cluster.kill_processes(ETCD_INDEX)  # Node 1 then stays the leader in the map.
     cluster.kill_processes(1)
     with pytest.raises((redis.RedisError, redis.exceptions.RedisClusterException)):
-        client.get(key)
+        client.set(key, "value")  # The followers would answer a get.
     cluster.run_local("start")
     cluster.wait_until_settled()
     with expect_known_bug((redis.RedisError, redis.exceptions.RedisClusterException)):
