@@ -25,6 +25,7 @@ struct Adoption {
     SlotTimeStamp stamp;  // Dated at its arrival, on this node's clock.
     uint64_t unix_time_ms = 0;
     bool is_verified = true;
+    bool has_started_empty = false;  // Its log then comes from a catch-up.
   };
 
   protocol::Configuration active;

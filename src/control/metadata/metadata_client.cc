@@ -198,11 +198,13 @@ absl::Status MetadataClient::HandleStoredMap(const MapPointer& known_map, Stored
         "etcd has lost data or was rolled back; run `slotkv cluster restore-metadata`");
     SetState(MetadataState::kStale, status);
     FenceStore(known_map, std::move(stored));
-  } else if (known_map && !is_polling_ &&
-             !(status = host_.CheckHistory(*known_map, *stored.map)).ok()) {
-    // The node must not store `stored.map`, whose version would hide the mismatch.
-    on_fatal_error_(status);
   } else {
+    if (known_map && !is_polling_) status = host_.CheckHistory(*known_map, *stored.map);
+    if (!status.ok()) {
+      // The node must not store `stored.map`, whose pending configurations would hide the mismatch.
+      on_fatal_error_(status);
+      return status;
+    }
     if (!has_write_failed_ || HasWrongContents()) {
       SetState(MetadataState::kAvailable, status);
     }

@@ -73,7 +73,7 @@ bool MayFollowersKeepReading(const Adoption& adoption) {
       if (answer.member == follower) return false;
       if (answer.member.node != follower.node) continue;
       ++restarted_count;
-      has_kept_disk |= answer.last.epoch >= adoption.active.epoch;
+      has_kept_disk |= answer.last.epoch >= adoption.active.epoch && !answer.has_started_empty;
     }
   }
   return restarted_count + 1 < protocol::kReplicaCount || !has_kept_disk;
@@ -340,12 +340,14 @@ void Reconfigurator::Poll(Instant now) {
 
 void Reconfigurator::RecordAnswer(Adoption& adoption, Member member, const SealReply& reply) {
   if (!protocol::ContainsNode(GetSealedNodes(adoption), member.node)) return;
+  const protocol::NodeInfo* const info = core_.cluster.GetMap().FindNode(member.node);
   const Answer answer{member,
                       reply.last,
                       reply.committed,
                       {reply.stamp.slot_time, core_.host.GetTime()},
                       reply.unix_time_ms,
-                      (reply.header.flags & kUnverifiedFlag) == 0};
+                      (reply.header.flags & kUnverifiedFlag) == 0,
+                      info != nullptr && info->has_started_empty};
   if (Answer* const known = FindAnswer(adoption, member.node)) {
     if (known->member == member && known->last == answer.last) {
       known->is_verified |= answer.is_verified;
