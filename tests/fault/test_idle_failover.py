@@ -1,8 +1,8 @@
 """What leaderless reads need is prepared although no client is reading."""
 
 import pytest
-import slotkv
 
+from harness.bulk import import_client_package
 from harness.programs import wait_until
 
 
@@ -24,7 +24,7 @@ def test_first_get_of_a_client_needs_no_failover(cluster, read_mode):
     cluster.wait_until_settled()
     [key] = cluster.list_keys_of_leader(0, 1)
     leader, etcd = cluster.get_processes(0, 3)
-    with slotkv.Client(cluster.get_address(0)) as client:
+    with import_client_package().Client(cluster.get_address(0)) as client:
         client.put(key, b"value")
         etcd.kill()
         leader.kill()
