@@ -200,12 +200,14 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [What limits the main job after each part of the new write path](measurements/cluster/main-job-limits.md)
 - [The main job with hedging and the commit window](measurements/cluster/main-job-with-hedging-and-the-commit-window.md)
 - [Measurements for release 0.3.0](measurements/cluster/measurements-0.3.0.md)
+- [The outcome of each known bug of 0.4.0](measurements/cluster/outcome-of-each-bug-of-0.4.0.md)
 - [A recorded check of release 0.3.0 on separate machines](measurements/cluster/recorded-check-0.3.0.md)
 - [A recorded check of release 0.4.0](measurements/cluster/recorded-check-0.4.0.md)
 - [A recorded check through the Python client and the bulk commands](measurements/cluster/recorded-client-check.md)
 - [Release 0.3.0 on 3 to 200 machines](measurements/cluster/separate-machines-0.3.0.md)
 - [Does the rate per node hold on 48 machines?](measurements/cluster/separate-machines-0.4.0.md)
 - [Long simulator runs](measurements/cluster/simulation-runs.md)
+- [A soak of an hour](measurements/cluster/soak-of-an-hour.md)
 - [The state of the bugs of 0.4.0](measurements/cluster/state-of-the-bugs-of-0.4.0.md)
 - [Where does the main job's time go on 200 machines?](measurements/cluster/where-the-time-goes.md)
 
@@ -226,6 +228,7 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 ### bugs/backups
 
 - [The catalog's file had no reserved space after a copy or an upgrade](bugs/backups/catalog-lacks-reserved-space.md)
+- [A working Python client could not dump once its first nodes were replaced](bugs/backups/checkpoint-needs-first-nodes.md)
 - [A cluster that started from a cold copy reused table IDs](bugs/backups/cold-copy-reuses-table-ids.md)
 - [One client's continuous cuts starved all others](bugs/backups/continuous-cuts-starve-others.md)
 - [A stored cursor continued on another version of its table](bugs/backups/cursor-crosses-versions.md)
@@ -247,6 +250,7 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [Commands retried a malformed `--seed` until their timeout](bugs/backups/malformed-seed-is-retried.md)
 - [`dump --overwrite` deleted the parts of another dump](bugs/backups/overwrite-deletes-parts-of-other-dump.md)
 - [Release 0.4.0 accepted an upgraded directory, and lost its new tables](bugs/backups/release-accepts-upgraded-directory.md)
+- [The spool grew without bound while a dump awaited its cut](bugs/backups/spool-grows-until-the-cut.md)
 - [No node started after an upgrade from 0.1.0, if a later release had been tried before](bugs/backups/stale-map-file-blocks-upgrade.md)
 
 ### bugs/client
@@ -278,6 +282,7 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [`make_fx` recorded the rows of `EmbeddingBag` as constants](bugs/client/make-fx-records-rows.md)
 - [A repeated `WriteId` applied again if its batch had repeated the key](bugs/client/merged-item-loses-its-write-id.md)
 - [A NumPy time to live wrapped around](bugs/client/numpy-ttl-wraps.md)
+- [An overflow hid the other failures of its update](bugs/client/overflow-hides-failed-updates.md)
 - [Busy trainers got unknown outcomes without a fault](bugs/client/paused-writer-reconnects.md)
 - [A prefetch that started during `backward()` missed the module's own step](bugs/client/prefetch-misses-update-in-flight.md)
 - [Python aborted at exit while a daemon thread was in a call](bugs/client/python-abort-at-exit.md)
@@ -316,13 +321,16 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [A dead peer's last sample confirmed a wrong clock](bugs/clocks/dead-peer-confirms-wrong-clock.md)
 - [DEL counted an expired key on a leader whose clock was behind](bugs/clocks/del-counts-expired-key.md)
 - [An earlier pause of a witness hid a joint pause of the client and the leader](bugs/clocks/earlier-witness-pause-hides-joint-pause.md)
+- [Eight witnesses could share the client's host](bugs/clocks/eight-witnesses-on-one-host.md)
 - [A write with a time to live waits 10 ms beside a dead node](bugs/clocks/expiring-write-awaits-a-dead-voter.md)
 - [Keys expired early after a pause during an upgrade (open)](bugs/clocks/expiry-during-an-upgrade.md)
 - [The first sample after a pause verified a wrong clock](bugs/clocks/first-sample-verifies-wrong-clock.md)
 - [A follower's PTTL was low by a round trip](bugs/clocks/follower-ttl-is-low.md)
+- [A leader replaced two paused followers, which then answered a get](bugs/clocks/leader-replaces-paused-followers.md)
 - [Open: what stopped and wrong clocks still break](bugs/clocks/limits-of-clocks.md)
 - [The reboot of one replica delayed expiry by its downtime](bugs/clocks/one-reboot-delays-expiry.md)
 - [Replicas that paused together confirmed each other's clocks](bugs/clocks/paused-replicas-confirm-each-other.md)
+- [An expiring put made its slot lose a pause of the leader](bugs/clocks/put-hides-a-pause-of-its-leader.md)
 - [`TTL`, scans and followers missed a pause of the leader](bugs/clocks/reads-miss-a-pause.md)
 - [One rebooted leader delayed expiry](bugs/clocks/rebooted-leader-delays-expiry.md)
 - [One request's timestamp made other clients' writes fail](bugs/clocks/request-timestamp-poisons-partition.md)
@@ -347,6 +355,8 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [Two damaged replicas stayed unavailable beside an empty node](bugs/control/damaged-pair-awaits-an-empty-node.md)
 - [A dead member of etcd, or its expiring certificate, raised no warning](bugs/control/dead-etcd-member-is-silent.md)
 - [A controller that heard none of its peers kept its role](bugs/control/disconnected-controller-keeps-its-role.md)
+- [`drain` misjudged its result beside a down node](bugs/control/drain-beside-a-down-node.md)
+- [Short stalls of etcd kept `restore-metadata` from finishing](bugs/control/etcd-timeouts-block-a-restore.md)
 - [`rebalance --cancel` did not end a drain that had not fitted](bugs/control/failed-drain-cannot-be-cancelled.md)
 - [Voters that were cut off or paused kept writing after `force-recover`](bugs/control/force-recover-beside-running-voters.md)
 - [`force-recover` emptied slots silently, and ignored intact replicas](bugs/control/force-recover-empties-slots.md)
@@ -369,6 +379,7 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [The first node of a new rack received every slot](bugs/control/new-rack-takes-every-slot.md)
 - [Nodes connected to themselves after a failover](bugs/control/node-dials-itself.md)
 - [A node that answered heartbeats but could not replicate was never replaced](bugs/control/node-that-cannot-replicate-stays-up.md)
+- [Nodes on shared hosts were suspended in turn](bugs/control/noisy-hosts-are-suspended-in-turn.md)
 - [Two overlapping drains put two voters in one rack](bugs/control/overlapping-drains-share-rack.md)
 - [A node exited with a false "another process registered"](bugs/control/registration-lost-in-a-rollback.md)
 - [The rejoin delay of a flapping node kept slots stopped](bugs/control/rejoin-delay-keeps-slots-stopped.md)
@@ -384,6 +395,7 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [A quorum set that had shrunk tolerated too few old disks](bugs/control/shrunk-quorum-set-rolls-back.md)
 - [A slow node kept or regained its votes](bugs/control/slow-node-keeps-or-regains-its-votes.md)
 - [One node's short stalls kept a healthy node down](bugs/control/stalling-peer-blocks-rejoin.md)
+- [A node whose clock stopped in its stalls was never suspended](bugs/control/stopped-clock-hides-stalls.md)
 - [A target that the map's nodes lack aborted the controller](bugs/control/target-without-a-node-aborts-controller.md)
 - [A leader with an unreadable disk was asked to lead again](bugs/control/unreadable-leader-is-asked-to-lead.md)
 - [One unreadable sector in `slot_maps` stopped every start](bugs/control/unreadable-slot-map.md)
@@ -401,13 +413,14 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [A failed resend was known only to its leader](bugs/frontend/failed-resend-is-known-only-to-its-leader.md)
 - [A write from before a pause of the clocks looked recent](bugs/frontend/frozen-receiver-looks-prompt.md)
 - [valkey-glide stops answering if a scan overlaps a redirect](bugs/frontend/glide-deadlocks-in-a-scan.md)
-- [Open: valkey-glide reorders a batch around a failure of its primary](bugs/frontend/glide-reorders-a-batch.md)
+- [valkey-glide and ioredis spread their commands over the replicas of a dead primary](bugs/frontend/glide-reorders-a-batch.md)
 - [One HTTP request crashed a node](bugs/frontend/http-range-header-overflows-the-stack.md)
 - [Open: a load balancer's idle timeout refuses every run of a periodic job](bugs/frontend/idle-reset-looks-like-a-lost-reply.md)
+- [Open: ioredis 5 lists no primary after its idle connection breaks](bugs/frontend/ioredis-lists-no-primary.md)
 - [Open: after a crash, ioredis runs a `SET` after the later `DEL`](bugs/frontend/ioredis-reorders-after-a-crash.md)
 - [A replaced leader answered TRYAGAIN without end](bugs/frontend/isolated-leader-never-redirects.md)
 - [Forwarded commands on large values failed, and made others fail](bugs/frontend/large-values-fence-a-shared-link.md)
-- [Open: a stalled link ends a slow pipeline](bugs/frontend/link-outage-looks-like-an-idle-client.md)
+- [A stalled link ended a slow pipeline](bugs/frontend/link-outage-looks-like-an-idle-client.md)
 - [The resend of a long pipeline was applied twice](bugs/frontend/long-pipeline-is-forgotten.md)
 - [A long pipeline made its own writes suspect](bugs/frontend/long-pipeline-suspects-itself.md)
 - [A pipeline behind a long `MGET` reply hung, and was then resent](bugs/frontend/long-reply-blocks-shedding.md)
@@ -430,7 +443,8 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [Two kinds of redis-py cluster client never failed over](bugs/frontend/redis-py-cannot-leave-its-primary.md)
 - [redis-py 4.3 keeps failing after one failover (open)](bugs/frontend/redis-py-keeps-a-foreign-connection.md)
 - [A rejected connection had the ID of an accepted one](bugs/frontend/rejected-connection-shares-an-id.md)
-- [Open: four resends that look like new writes](bugs/frontend/resends-that-look-new.md)
+- [A resend that began at no tracked start was applied twice](bugs/frontend/resend-from-an-untracked-start.md)
+- [Four resends that look like new writes](bugs/frontend/resends-that-look-new.md)
 - [RESP SCAN ended normally without the keys of a slot that had moved](bugs/frontend/resp-scan-misses-a-moved-slot.md)
 - [Repeated restarts refused all RESP writes for 60 s](bugs/frontend/restarts-summarize-every-write.md)
 - [The values that writes return were outside the memory budget](bugs/frontend/returned-values-exceed-memory.md)
@@ -499,13 +513,14 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [The expiry of a CA raised no alert](bugs/security/expired-issuer-raises-no-alert.md)
 - [One credential's request timestamps made another team's writes time out](bugs/security/future-timestamps-block-writers.md)
 - [A team could end an admin's restore of many tables](bugs/security/guessed-input-id-ends-restore.md)
+- [A reader could release or end another client's cut](bugs/security/guessed-token-releases-a-cut.md)
 - [A named credential could not run `slotkv import` into its own existing table](bugs/security/import-into-own-table-is-denied.md)
 - [One credential's jobs blocked every import and restore for good](bugs/security/jobs-without-tables-block-imports.md)
 - [`write_keys = ["*"]` could not reach keys that resemble a row key](bugs/security/key-pattern-misses-binary-keys.md)
 - [One --server-option removed all earlier ones](bugs/security/local-start-drops-server-options.md)
 - [A deeply nested admin request crashed the node](bugs/security/nested-json-crashes-node.md)
 - [`open_tables()` told a credential whether another team's table exists](bugs/security/open-tables-reveals-names.md)
-- [Open: an outdated node lets a key pattern reach the rows of a new table](bugs/security/outdated-node-authorizes-row-keys.md)
+- [An outdated node let a key pattern reach the rows of a new table](bugs/security/outdated-node-authorizes-row-keys.md)
 - [With `cpus` set, every reload failed](bugs/security/reload-fails-with-cpus.md)
 - [Removing a password stalled every writer of a core for 5 s](bugs/security/removed-password-stalls-writers.md)
 - [A password rotation made a node ignore a busy client for 2 s](bugs/security/revoked-client-is-ignored.md)
@@ -521,6 +536,7 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [The cleaner gave a corrupt record of an unfinished copy another record's expiry time](bugs/storage/corrupt-record-of-a-copy-loses-its-expiry.md)
 - [Scan cursors could reveal the keys that abort a node](bugs/storage/cursors-reveal-index-hash.md)
 - [Deleting a `.damaged` file freed no space](bugs/storage/deleted-damaged-file-keeps-its-space.md)
+- [A partition file of a discarded history overrode two intact replicas](bugs/storage/discarded-history-overrides-two-replicas.md)
 - [Puts were refused while the fill ratio was far below 1](bugs/storage/disk-full-below-the-reported-limit.md)
 - [Two keys with one index hash stopped scans, copies and leader transfers](bugs/storage/equal-hashes-stop-cursors.md)
 - [Puts got OOM at 58% of the index after keys had lost their expiry times](bugs/storage/expiry-slabs-stay-unused.md)
@@ -540,6 +556,7 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [Bytes of an earlier write passed their checksums](bugs/storage/stale-pages-and-batches.md)
 - [A start hung on another program's lock in the data directory](bugs/storage/start-hangs-on-foreign-lock.md)
 - [A node could not start on a full file system, or with one unreadable sector](bugs/storage/start-without-space-or-with-a-bad-sector.md)
+- [Foreign files on two nodes verified each other at an upgrade](bugs/storage/two-foreign-files-verify-each-other.md)
 - [A power loss discarded every replica if its torn sectors were unreadable](bugs/storage/unreadable-torn-sector.md)
 - [After an upgrade, a disk of 1 MB values that was 84% full refused every put](bugs/storage/upgrade-fills-a-disk-of-large-values.md)
 - [A recalled loan evicted rows that fit without it](bugs/storage/warm-cache-test-misses-its-ratio.md)
@@ -568,6 +585,7 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [An export that was killed while it renamed its files left no usable pair](bugs/tables/export-interrupted-between-renames.md)
 - [Five faults of versions and batch imports](bugs/tables/first-faults-of-versions.md)
 - [GETROWS returned rows with their optimizer state](bugs/tables/getrows-returns-optimizer-state.md)
+- [Imports that could revert nothing were refused](bugs/tables/harmless-imports-are-refused.md)
 - [Imported rows got a time to live that the caller had not asked for](bugs/tables/import-changes-table-options.md)
 - [An import seemed to exceed its rate after a drain](bugs/tables/import-exceeds-its-rate-after-a-drain.md)
 - [`import` missed changes made through `numpy.memmap`](bugs/tables/import-misses-mapped-writes.md)
@@ -576,6 +594,7 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [Imports into other tables aborted publications](bugs/tables/imports-starve-the-barrier.md)
 - [One large MSET ended the change streams of its slot](bugs/tables/large-mset-expires-streams.md)
 - [`export --resume` published files of any age](bugs/tables/late-export-resumes-its-renames.md)
+- [A late repetition of an import counted as new](bugs/tables/late-repetition-counts-as-new.md)
 - [A replaced restore reverted puts after a change of leader](bugs/tables/late-retry-reaches-another-leader.md)
 - [Eight drops with `--max-rate` blocked every later drop](bugs/tables/limited-drops-block-others.md)
 - [`list_tables()` returned two live tables of one name](bugs/tables/listing-mixes-catalog-versions.md)
@@ -605,10 +624,12 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [A write to a replaced version got `kUnknownOutcome` instead of `kTableReplaced`](bugs/tables/replaced-write-has-unknown-outcome.md)
 - [`restore --merge` deleted live keys](bugs/tables/restore-deletes-live-keys.md)
 - [Ctrl-C did not stop a restore or an import from Python](bugs/tables/restore-ignores-interrupt.md)
+- [The last parts of a restore exceeded the catalog's limit for jobs](bugs/tables/restore-parts-exceed-job-limit.md)
 - [A restore brought table IDs back](bugs/tables/restore-reuses-table-ids.md)
 - [An import that was repeated after another one mixed both](bugs/tables/resumed-import-mixes-two-inputs.md)
 - [A repeated restore skipped deleted keys that had expiry times](bugs/tables/resumed-restore-skips-expiring-keys.md)
 - [A resumed import or restore skipped rows that another job had replaced](bugs/tables/resumption-skips-replaced-rows.md)
+- [A retried update of a row with the wrong size got an unknown outcome](bugs/tables/retry-of-wrong-size-has-unknown-outcome.md)
 - [Release 0.4.0 accepted an upgraded directory, and lost its new tables](bugs/tables/rollback-skips-catalog-commands.md)
 - [The repetition of a finished import reverted a concurrent write](bugs/tables/second-import-reverts-concurrent-write.md)
 - [A run that was refused for space twice needed `--overwrite`](bugs/tables/second-refusal-needs-overwrite.md)
@@ -635,6 +656,7 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [A stopped local cluster could not recover from the loss of etcd's data](bugs/tooling/local-start-after-etcd-loss.md)
 - [`local start` failed after `remove-node`](bugs/tooling/local-start-after-remove-node.md)
 - [`local start` waited for a node that had exited](bugs/tooling/local-start-awaits-exited-node.md)
+- [`local start` could not reach nodes that it had given a password file](bugs/tooling/local-start-ignores-password-file.md)
 - [The packaged manual's links had no target](bugs/tooling/packaged-manual-has-broken-links.md)
 - [AddressSanitizer could not see a use after release in the pools](bugs/tooling/pools-hide-use-after-release.md)
 - [`put` stored a truncated value after a read error](bugs/tooling/put-stores-truncated-input.md)

@@ -18,6 +18,8 @@ The wait of 2 s and the twelve anchors per connection are gone. A session still 
 | A third witness outside the slot | It only raises the count of nodes on the host by one. |
 
 **Cost.** A slot that loses both followers within one failover, or during an outage of etcd, stops until they return or `force-recover` runs, which then loses nothing. It used to get a copy on a spare node after about 3 s.
-The same two nodes are almost always the leader and a follower of other slots, which already needed that remedy. So such a fault stops about half as many slots more, for the same time.
+The same two nodes are almost always the leader and a follower of other slots, which already needed that remedy. I expected half as many stopped slots more, for the same time. An independent model tester stopped two of five nodes, and counted 6,250 to 6,554 against 1,639 to 3,277.
+
+**The rule had a hole,** which a run of all tests showed. Two followers that returned empty caught up as learners. The next seal then took their logs for kept disks, so their slots recovered at random: `test_surviving_replica_serves_only_after_force_recover` failed in 4 of 4 runs. The seal now discounts a node whose process started without a slot map, and that test passed 12 of 12. Such a node counts again after its next restart.
 
 **Tests.** `test_client_that_pauses_with_both_followers_reads_no_stale_value`, `test_first_get_of_a_client_needs_no_failover`, `LeaderThatOutlivesBothFollowersAwaitsOneOfThem`, and the planted bug `replace_both_followers`.

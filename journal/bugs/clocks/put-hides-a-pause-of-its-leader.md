@@ -25,6 +25,7 @@ Writing each such put again with a later time was the alternative. It was reject
 
 **An open lead.** The test also had a variant with five nodes, which I removed because it failed in about one of 20 runs on busy processors. The resumed node then answered none of the 50 queued writes, and closed their connection.
 In the one run that I examined, that took 12 s, the node was alive, and it had forwarded 50 commands, so it probably did not lead those slots. etcd was paused. I did not find the cause, nor whether earlier versions do the same. Three nodes never showed it in 80 runs.
+A later run of that case showed it in 13 of 48 runs before this fix (8deb1ee8), and in 3 of 48 after it. So it is older.
 
 **Cost.** Except in `lease` mode, such a write takes one more round trip. A delayable one requests it when it is queued, so that the commit window hides it.
 On loopback, at a load average of 140, three alternating runs of test builds showed no cost above the noise: 52, 44 and 61 thousand expiring puts per second before, and 31, 62 and 69 afterwards, each within 15% of its plain puts.

@@ -19,7 +19,7 @@ A model compiled 129 rows of bugs in 0.4.0: 45 that independent model testers ha
 |---|---|
 | A refused or timed-out catalog command takes effect later | [Fixed](../../bugs/tables/refused-command-takes-effect-later.md) |
 | A drop guesses whether it is a repetition | [Narrowed](../../bugs/tables/drop-guesses-its-table.md). Impossible: a drop by name that is repeated after it had finished. |
-| A repeated import or restore reverts newer writes | [Narrowed](../../bugs/tables/import-repetitions-that-remain.md) |
+| A repeated import or restore reverts newer writes | [Narrowed](../../bugs/tables/late-repetition-counts-as-new.md) to some imports that had finished before the upgrade |
 | A resumed import or restore skips rows | [Fixed](../../bugs/tables/resumption-skips-replaced-rows.md) |
 | Imported rows get a time to live that nobody asked for | [Fixed](../../bugs/tables/import-changes-table-options.md) |
 | `dump` and `export` delete another backup's files | [Fixed](../../bugs/backups/dump-deletes-foreign-files.md) |
@@ -34,14 +34,14 @@ A model compiled 129 rows of bugs in 0.4.0: 45 that independent model testers ha
 |---|---|
 | `GETROWS` returns optimizer state | [Fixed](../../bugs/tables/getrows-returns-optimizer-state.md) |
 | A resent RESP write applies twice, within the documented limits | [Fixed](../../bugs/frontend/long-reply-blocks-shedding.md) |
-| The same, or a reordering, in the cases that the manual excused | [Narrowed](../../bugs/frontend/node-interrupts-a-pipeline.md). Impossible: [ioredis's order](../../bugs/frontend/ioredis-reorders-after-a-crash.md). |
+| The same, or a reordering, in the cases that the manual excused | [Narrowed](../../bugs/frontend/resend-from-an-untracked-start.md). Tried: [the order of ioredis 5](../../bugs/frontend/ioredis-reorders-after-a-crash.md). |
 | `EmbeddingBag` reads stale rows, trains its padding, or gives wrong gradients | [Fixed](../../bugs/client/prefetch-misses-update-in-flight.md) |
 | Asynchronous calls read their arguments late | [Fixed](../../bugs/client/async-publish-reads-its-list-late.md) |
 | `slotkv put` misreads its arguments | [Fixed](../../bugs/tooling/cli-misreads-arguments.md) |
 | A get is stale after two successive pauses | [Narrowed](../../bugs/clocks/earlier-witness-pause-hides-joint-pause.md) to pauses within 0.1 s |
 | An expired key is returned after one reboot | [Fixed](../../bugs/clocks/one-reboot-delays-expiry.md) |
 | A raw put changes a replaced version; a listing has two live tables of one name | [Fixed](../../bugs/tables/raw-row-key-bypasses-catalog.md) |
-| With redirects, a `DEL` overtakes a `SET`, and a scan misses keys | The [scan](../../bugs/frontend/scan-of-leaders-misses-a-moved-slot.md) is narrowed. The [order](../../bugs/frontend/redirect-reorders-asynchronous-writes.md) was tried. |
+| With redirects, a `DEL` overtakes a `SET`, and a scan misses keys | The [scan](../../bugs/frontend/scan-of-leaders-misses-a-moved-slot.md) is narrowed to a restart of the old leader. The [order](../../bugs/frontend/redirect-reorders-asynchronous-writes.md) was tried twice. |
 
 ### Crashes and security
 
@@ -65,10 +65,10 @@ A model compiled 129 rows of bugs in 0.4.0: 45 that independent model testers ha
 | A publication freezes its table, or aborts on a healthy cluster | [Narrowed](../../bugs/tables/etcd-outage-freezes-table.md) to a node that fails within 6 s of etcd |
 | The catalog cannot be changed or recovered, while `status` says healthy | [Fixed](../../bugs/tables/status-omits-the-catalog.md) |
 | Catalog work blocks that of other tables | [Fixed](../../bugs/tables/limited-drops-block-others.md) |
-| Slots stay unavailable although their voters run | [Narrowed](../../bugs/control/returned-voter-waits-for-learner.md) to a voter that returns empty |
-| A native client fails or waits through one failure | [Narrowed](../../bugs/replication/first-get-after-a-crash-waits.md) to clients that rarely read |
-| Dumps never finish, rebuilds crawl, and a move holds updates | [Narrowed](../../bugs/backups/dump-under-load.md) to saturated processors |
-| The wrong node loses its votes, or a slow one keeps them | [Narrowed](../../bugs/control/slow-node-keeps-or-regains-its-votes.md). Open: overload. |
+| Slots stay unavailable although their voters run | [Fixed](../../bugs/control/returned-voter-waits-for-learner.md) |
+| A native client fails or waits through one failure | [Fixed](../../bugs/clocks/leader-replaces-paused-followers.md) |
+| Dumps never finish, rebuilds crawl, and a move holds updates | [Narrowed](../../bugs/backups/dump-under-load.md) to slow dumps on saturated processors |
+| The wrong node loses its votes, or a slow one keeps them | [Narrowed](../../bugs/control/noisy-hosts-are-suspended-in-turn.md) |
 | No slot fails over, although two replicas run | [Narrowed](../../bugs/control/large-rack-takes-the-quorum.md). The rest is [impossible](../../decisions/control/map-confirmation.md). |
 | A node with a full index cannot be rebuilt, or does not start | The [rebuild](../../bugs/storage/full-node-cannot-be-replaced.md) is fixed. Open: [a larger disk](../../bugs/storage/larger-disk-overflows-index.md). |
 
@@ -89,19 +89,19 @@ A model compiled 129 rows of bugs in 0.4.0: 45 that independent model testers ha
 
 | Bug | Outcome |
 |---|---|
-| A resent RESP write applies twice, in the excused cases | [Narrowed](../../bugs/frontend/resends-that-look-new.md) |
+| A resent RESP write applies twice, in the excused cases | Another address is fixed, and [a resend from the middle](../../bugs/frontend/resend-from-an-untracked-start.md) is narrowed. The rest is [impossible](../../bugs/frontend/resends-that-look-new.md). |
 | The node closes a probed connection | [Fixed](../../bugs/frontend/native-write-closes-a-probed-connection.md) |
-| RESP commands of one key run out of order | [Impossible](../../bugs/frontend/ioredis-reorders-after-a-crash.md) |
+| RESP commands of one key run out of order | [Tried](../../bugs/frontend/ioredis-reorders-after-a-crash.md). It happens on Valkey too. |
 | With redirects, a later command runs first, and a scan misses a slot | As above |
-| A get is stale after a joint pause | [Impossible](../../bugs/clocks/limits-of-clocks.md) |
+| A get is stale after a joint pause | [Narrowed](../../bugs/clocks/leader-replaces-paused-followers.md) |
 | A get is stale in `lease` mode with stopped clocks, or with unequal rates | [Impossible](../../bugs/clocks/limits-of-clocks.md). The rates are an assumption. |
 | Slots roll back when etcd and old disks lose a map | [Narrowed](../../bugs/control/shrunk-quorum-set-rolls-back.md). The rest is an assumption. |
 | An import that pauses before its first request overwrites newer rows | [Impossible](../../bugs/tables/import-repetitions-that-remain.md), and a valid order of two overlapping imports |
 | An import that is killed just before its exit writes everything again | [Fixed](../../bugs/tables/repetition-of-a-finished-run.md) |
 | A client uses another cluster at its seed | [Narrowed](../../bugs/client/client-follows-other-cluster.md) to a new client whose only answering seed is foreign |
-| Another cluster's files are served after an upgrade | [Impossible](../../decisions/storage/foreign-files-at-an-upgrade.md) |
+| Another cluster's files are served after an upgrade | [Narrowed](../../bugs/storage/two-foreign-files-verify-each-other.md). The rest is [impossible](../../decisions/storage/foreign-files-at-an-upgrade.md). |
 | Keys expire early | [Impossible](../../bugs/clocks/limits-of-clocks.md). A fast monotonic clock is an assumption. |
-| Keys expire late | [Narrowed](../../bugs/clocks/limits-of-clocks.md) |
+| Keys expire late | [Narrowed](../../bugs/clocks/put-hides-a-pause-of-its-leader.md). A reboot or pause of all is [impossible](../../bugs/clocks/limits-of-clocks.md) to count. |
 | `force-recover` and `restore-metadata --force` lose writes | Assumption. The restore now [refuses beside running nodes](../../bugs/control/forced-restore-skips-running-nodes.md). |
 | Two replicas have old, empty or damaged disks | Assumption |
 | A memory error, or equal digests | Assumption |
@@ -113,10 +113,10 @@ A model compiled 129 rows of bugs in 0.4.0: 45 that independent model testers ha
 | Bug | Outcome |
 |---|---|
 | Colliding keys abort a node | [Fixed](../../bugs/storage/cursors-reveal-index-hash.md) |
-| Stalled TLS handshakes lock clients out | Not reached |
+| Stalled TLS handshakes lock clients out | [Narrowed](../../bugs/security/stalled-tls-handshakes-lock-clients-out.md) to new and shared addresses |
 | One team can exhaust the cluster, or displace other teams' jobs | The [jobs](../../bugs/security/jobs-without-tables-block-imports.md) are fixed. Quotas are a feature, and were not built. |
-| One client blocks all dumps and cuts | [Narrowed](../../bugs/backups/continuous-cuts-starve-others.md) |
-| RESP clients that stop reading block large requests | Not reached |
+| One client blocks all dumps and cuts | [Narrowed](../../bugs/backups/continuous-cuts-starve-others.md) to clients of the same password and address |
+| RESP clients that stop reading block large requests | [Narrowed](../../bugs/frontend/eviction-causes-a-resend.md) to the requests of other RESP writers |
 | Revocation lists are not read, totals are visible, and disks are plaintext | Not reached; these are documented missing features |
 
 ### Outages that need an operator
@@ -136,9 +136,9 @@ A model compiled 129 rows of bugs in 0.4.0: 45 that independent model testers ha
 | An unmatched old replica does not serve after an upgrade | Not reached; the refusal protects from foreign files |
 | One unavailable slot stops drops and publications | Not reached; `status` now [reports it](../../bugs/tables/status-omits-the-catalog.md) |
 | A table stays hidden after an import with regenerated IDs | [Impossible](../../bugs/tables/imports-share-a-path.md) |
-| node-redis and redis-py 4.3 do not survive their primary | Not reached |
+| node-redis and redis-py 4.3 do not survive their primary | [No fix built](../../bugs/frontend/node-redis-awaits-a-dead-node.md); it happens on Valkey too |
 | RESP clients fail at an unreachable client port | Not reached |
-| A forked worker hangs beside another user of OpenSSL | [Reproduced](../../bugs/client/fork-inherits-openssl-lock.md); not reached |
+| A forked worker hangs beside another user of OpenSSL | [Tried](../../bugs/client/fork-inherits-openssl-lock.md) |
 | An entry never becomes durable on a tiny, full partition | Not reached; never reproduced |
 | The space for commit marks has no proven bound | Not reached; never shown |
 | A node stays down after a pause of etcd | Not reached; never reproduced |
@@ -151,12 +151,12 @@ A model compiled 129 rows of bugs in 0.4.0: 45 that independent model testers ha
 | Dumps do not finish under load | Narrowed, as above |
 | One late node makes dumps and cuts time out | [Impossible](../../decisions/streams/cuts.md) above a round trip of 40 ms; otherwise not reached |
 | `read_changes` reports an expired cursor late | [Fixed](../../bugs/client/expired-cursor-reported-late.md) |
-| Overload suspends healthy nodes | Not reached |
-| Updates wait during the move of a busy slot | [Narrowed](../../bugs/replication/busy-slot-move-delays-updates.md) to saturated processors |
-| A rejoin over a slow link stalls calls | Not reached |
+| Overload suspends healthy nodes | [Narrowed](../../bugs/control/noisy-hosts-are-suspended-in-turn.md), in simulation only |
+| Updates wait during the move of a busy slot | [Fixed](../../bugs/replication/busy-slot-move-delays-updates.md). The delay that remains builds up without a move too. |
+| A rejoin over a slow link stalls calls | [Tried](../../bugs/client/retries-fill-slow-link.md) |
 | A slow node is not suspended | Narrowed, as above |
 | A slow disk stalls a slot for 4 s | Not reached; never reproduced |
-| A stalling leader stretches timeouts | Not reached |
+| A stalling leader stretches timeouts | [Fixed](../../bugs/control/stopped-clock-hides-stalls.md): it is suspended |
 | An empty node cannot replace a full, upgraded one | [Narrowed](../../bugs/storage/full-node-cannot-be-replaced.md) |
 | An `MSET` of 30,000 keys takes over 10 s | Not reached |
 | A cold restart of 200 nodes on one machine is slow | Not reached |
@@ -174,11 +174,11 @@ A model compiled 129 rows of bugs in 0.4.0: 45 that independent model testers ha
 | Long or equal RESP pipelines fail without a fault | [Narrowed](../../bugs/frontend/long-pipeline-suspects-itself.md) |
 | A native write gets an unknown outcome in a single failure | [Narrowed](../../bugs/clocks/request-timestamps-drift.md) |
 | A write to a replaced version gets an unknown outcome | [Fixed](../../bugs/tables/replaced-write-has-unknown-outcome.md) |
-| A retried update of a row of the wrong size gets an unknown outcome | Not reached |
+| A retried update of a row of the wrong size gets an unknown outcome | [Fixed](../../bugs/tables/retry-of-wrong-size-has-unknown-outcome.md) |
 | Conditional RESP writes had more unknown outcomes on 200 nodes | Not reached |
-| A dump's spool grows without bound | Not reached |
+| A dump's spool grows without bound | [Narrowed](../../bugs/backups/spool-grows-until-the-cut.md) to writes that outrun its compaction |
 | `dump` retries a malformed `--seed` | [Fixed](../../bugs/backups/malformed-seed-is-retried.md) |
-| A killed export has no IDs file | [Impossible](../../bugs/tables/export-interrupted-between-renames.md) |
+| A killed export has no IDs file | [Tried](../../bugs/tables/export-interrupted-between-renames.md); the fix needs links, and was rejected |
 | The rack rule, a dead etcd member and its certificate are not reported | [Fixed](../../bugs/control/dead-etcd-member-is-silent.md) |
 | A scrub takes twice its period | [Fixed](../../bugs/storage/slow-scrub.md) |
 | Tail latencies exceed their documented bounds | Not reached; this is speed |
@@ -189,9 +189,9 @@ A model compiled 129 rows of bugs in 0.4.0: 45 that independent model testers ha
 | Bug | Outcome |
 |---|---|
 | The test of a drain on nearly full nodes failed once | Not seen again |
-| No soak passed, and the history of 200 nodes was not checked | [The history passes](where-the-time-goes.md). The other entry has the soak. |
+| No soak passed, and the history of 200 nodes was not checked | [A soak](soak-of-an-hour.md) and [that history](where-the-time-goes.md) pass. |
 | The soak abandoned slow dumps | [Fixed](audit-of-weakened-tests.md) |
-| The test of equal writes fails on a shared processor | Not reached |
+| The test of equal writes fails on a shared processor | Not reached; it fails in about a third of the runs on overloaded processors |
 | Few seeds catch three planted bugs | [Fixed](../../bugs/tooling/rarely-caught-planted-bugs.md) by directed tests |
 | The recorder allowed late expiry, and the simulated client redirects | [Fixed](audit-of-weakened-tests.md) |
 | The harness lost a connection before `AUTH` at a load of 400 | Not seen again |
