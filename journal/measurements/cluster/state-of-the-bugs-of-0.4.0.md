@@ -28,7 +28,7 @@ The harnesses speak version 3 of the batch protocol. Two scripts pass `--restart
 | Outages, no fix built | No etcd; small packets; a corrupt last replica; no room; a full file system; a larger disk; a frozen table; a slow or late node; the memory of a small node; dead primaries; new addresses of all nodes; an unreachable client port |
 | Costs of fixes | Two followers that fail at once; racks of 3, 2 and 1 nodes after a power loss; more refusals after a lost RESP connection; one replica for ioredis and valkey-glide; `--restart` for more imports; twice the messages of a large get on over eight nodes without racks, which is modelled and not measured |
 
-4 of the 58 known issues name no test. Several others have only a test that expects the behavior, or one for a part of their triggers.
+5 of the 58 known issues name no test. Several others have only a test that expects the behavior, or one for a part of their triggers.
 
 ## Independent testing
 
@@ -44,7 +44,7 @@ The first fixes had ten model testers, who reported about 60 bugs. The later one
 
 ## Not tested
 
-- New tests ran 20 times beside load, with exceptions. Few ran that often on an idle machine. About two dozen were not run without their fix.
+- New tests ran 20 times beside load, with exceptions. The newest process tests also passed four runs on an otherwise idle machine, not 20. About two dozen were not run without their fix.
 - The release has no fixture yet. One that 8deb1ee8 wrote passed the nine tests of released data.
 
 ## Leads
