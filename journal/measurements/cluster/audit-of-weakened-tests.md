@@ -69,10 +69,17 @@ Testers found these replacements weaker than what they replaced, and they still 
 
 Three tests pin a deliberately changed behavior: a rebuild's share of the disk, how long a matched pipeline lasts, and which racks may fail. A tester found the 0.4.0 fixture's new tolerance too loose; it now allows only later expiry times, except for the rounding of 1 s in rewritten keys, which another tester noted.
 
-## Changed after a failure, without a second reader
+## Changed after a failure
 
-| Test | Change |
-|---|---|
-| The idle pool's test in `test_slow_pipelines.py` | Its deletes now precede the loss of the connection. After it, a false match of the filter refused one in 2 of 7 runs; another test expects that failure. |
-| `test_writes_during_a_pause_of_the_leader_delay_no_other_key` | **Its variant with five nodes was removed,** because of [an older stall](../../bugs/clocks/put-hides-a-pause-of-its-leader.md) that has no test now. |
-| `test_redis_py_recovers_from_a_redirect_to_a_dead_node` | Its set-up sends a write instead of a get, which the followers now answer. |
+An independent model reviewer read each change, and ran nothing.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_writes_during_a_pause_of_the_leader_delay_no_other_key` | Its variant with five nodes was removed (c6e83a3f), because of [an older stall](../../bugs/clocks/put-hides-a-pause-of-its-leader.md). | **Weaker, and not yet undone.** The variant must return as an expected failure. |
+| The same | etcd stays paused during its check (2157894f). | **Weaker, and not yet undone.** The expiry times must survive a failover from the resumed leader. |
+| The idle pool's test in `test_slow_pipelines.py` | Its deletes precede the loss of the connection. After it, a false match of the filter refused one in 2 of 7 runs. | As strict; another test expects that failure. |
+| `test_scans_of_one_node_after_another_miss_no_moved_slot` | It kills the old leader, and awaits the failover. | As strict |
+| `test_redis_py_recovers_from_a_redirect_to_a_dead_node` | Its set-up sends a write instead of a get, which the followers now answer. | As strict |
+| `ContributorsInABackupOfAnEarlierFenceDoNotCount` | It expects one more refusal first. | As strict. The product now trusts a backup that is [restored during the command](../../bugs/control/etcd-timeouts-block-a-restore.md). |
+
+The reviewer also confirmed the two restorations above, of 100 and 150 ms. It found that the guarantees now allow a slot to stop after the loss of both followers. That weakens a promise of availability for a right answer, and is a known issue whose test expects the behavior.
