@@ -1,7 +1,11 @@
 """A cluster has returned to a cold copy, and one node gets a file of the discarded history."""
 
+import json
 import shutil
 
+import pytest
+
+from harness.known_bugs import expect_known_bug, mark_known_bug
 from harness.programs import wait_until
 
 PARTITION_FILE = "partition-0.data"
@@ -74,3 +78,44 @@ def test_discarded_history_below_the_map_version_reverts_no_write(cluster, tmp_p
     cluster.kill_processes(0, 1, 2, SPARE_NODE)
     (directory / PARTITION_FILE).replace(cluster.get_data_directory(2) / PARTITION_FILE)
     check_refusal_and_recovery(cluster)
+
+
+def raise_pending_epochs(cluster, stopped_node, version):
+    """Restarts node 1 until all pending epochs exceed `version`. Seals need `stopped_node`."""
+    def get_status(node):
+        return json.loads(cluster.programs.run_command(
+            "slotkv", "cluster", "status", "--json", "--seed", cluster.get_address(node)).stdout)
+
+    def has_controller_reacted():
+        status = get_status(other_node)
+        return status["version"] > incarnation and status["nodes"][stopped_node]["state"] == "down"
+
+    other_node = 2 - stopped_node
+    cluster.run_local("start-node", "--node", other_node)
+    incarnation = 0
+    while incarnation <= version:
+        cluster.run_local("start-node", "--node", 1)
+        wait_until(lambda: get_status(1)["registered"])
+        incarnation = get_status(1)["nodes"][1]["incarnation"]
+        wait_until(has_controller_reacted)
+        cluster.kill_processes(1)
+    cluster.kill_processes(other_node)
+
+
+@mark_known_bug("any epoch below a pending one passes for that of a superseded configuration")
+@pytest.mark.parametrize("has_slot_maps", [True, False])
+def test_discarded_history_below_pending_epochs_reverts_no_write(cluster, tmp_path, has_slot_maps):
+    cluster.create(cores=1)
+    directory, version = discard_history(cluster, tmp_path, 3 * MAX_VERSION_GAP + 1000)
+    cluster.run_local("start")
+    cluster.wait_until_settled()
+    cluster.kill_processes(0, 1, 2)
+    raise_pending_epochs(cluster, 0 if has_slot_maps else 2, version)
+    (directory / PARTITION_FILE).replace(cluster.get_data_directory(2) / PARTITION_FILE)
+    if not has_slot_maps:
+        (cluster.get_data_directory(2) / "slot_maps").unlink()
+    cluster.run_local("start")
+    cluster.wait_until_settled()
+    value = cluster.connect_to_cluster().get("key")
+    with expect_known_bug():
+        assert value == b"acknowledged"
