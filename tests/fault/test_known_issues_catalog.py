@@ -3,6 +3,7 @@
 import concurrent.futures
 import contextlib
 import shutil
+import time
 
 import numpy
 
@@ -96,7 +97,7 @@ def test_handle_of_a_discarded_history_reaches_no_table_with_its_id(cluster, tmp
 def test_freeze_ends_if_a_node_fails_after_etcd(cluster):
     cluster.create(cores=1)
     cluster.wait_until_settled()
-    processes = cluster.get_processes(ETCD, 2)
+    etcd, node = cluster.get_processes(ETCD, 2)
 
     def write_to_frozen_table():
         """Pauses etcd and a node in a publication. Returns False if that has outrun the pause."""
@@ -107,17 +108,21 @@ def test_freeze_ends_if_a_node_fails_after_etcd(cluster):
         publication = executor.submit(client.publish, [client.create_version("items", "int8", 1)])
         while not publication.done() and put_rows(cluster, keys) == {RowStatus.OK}:
             pass
-        for process in processes:
-            process.suspend()
+        etcd.suspend()
+        is_frozen = False
         try:
-            # Some of these rows are in slots that still have their leader and a follower.
-            table.put_rows(range(100), numpy.ones((100, 1), "int8"), timeout=12)
+            time.sleep(0.1)  # For a reply that etcd has already sent.
+            # The pause often misses the freeze. With a paused node, each miss would take 12 s.
+            if put_rows(cluster, keys) == {RowStatus.UNAVAILABLE}:
+                node.suspend()
+                # Some of these rows are in slots that still have their leader and a follower.
+                table.put_rows(range(100), numpy.ones((100, 1), "int8"), timeout=12)
         except slotkv.RequestError as error:
             statuses = set(error.statuses)
             is_frozen = slotkv.Status.TABLE_REPLACED not in statuses and not publication.done()
         finally:
-            for process in processes:
-                process.resume()
+            etcd.resume()
+            node.resume()
         with contextlib.suppress(TimeoutError):  # It is aborted if its barrier was incomplete.
             publication.result()
         return is_frozen and statuses
