@@ -53,3 +53,18 @@ The ranges overlap in every row.
 | 6 | `1f90c307` | 552.8 | 887 | 377 | 1,343 | 15.6 | 0.2 |
 
 The medians of the bounded rate are 513 and 521, and those of the peak 870 and 797; all ranges overlap. The rate rose with every run, and the host was busy in the first three, which favored the later commit. A cost of a few percent is again not excluded.
+
+## Shortly before the release
+
+`5add92b8` adds the resend filter, the waits for the clock and the witnesses of clusters without racks. The method was the same, on a third machine, and no run had a failed key or dropped batch.
+
+| Run | Commit | Bounded rate | Peak | Batch p99, us | Batch p99.99, us | Update p99, ms | Steal time, s |
+|---|---|---|---|---|---|---|---|
+| 1 | `d1dd217` | 636.7 | 708 | 446 | 2,605 | 15.2 | 5.8 |
+| 2 | `5add92b8` | 658.0 | 808 | 406 | 1,024 | 16.5 | 1.6 |
+| 3 | `d1dd217` | 694.4 | 823 | 485 | 1,253 | 15.5 | 0.4 |
+| 4 | `5add92b8` | 636.0 | 924 | 393 | 1,368 | 14.2 | 0.6 |
+| 5 | `d1dd217` | 587.5 | 850 | 270 | 1,065 | 14.3 | 0.7 |
+| 6 | `5add92b8` | 723.7 | 758 | 516 | 4,653 | 18.7 | 0.2 |
+
+The medians of the bounded rate are 637 and 658, and those of the peak 823 and 808; all ranges overlap. One commit's runs differ by up to 18%, so these runs show no cost and exclude only a large one. Three nodes do not show the additional messages of larger clusters without racks.
