@@ -10,4 +10,4 @@
 
 **Cost.** One more entry type in format 5.
 
-**Tests.** `RowUpdateTest.RetryThatMeetsAWrongSizeDecidesALateFirstAttempt`, in which the late attempt succeeded before the fix, and `BatchTest.RefusalOfARetryIsFinal`. It was not shown on real processes.
+**Tests.** `RowUpdateTest.RetryThatMeetsAWrongSizeDecidesALateFirstAttempt`, in which the late attempt succeeded before the fix, and `BatchTest.RefusalOfARetryIsFinal`. On real processes, `test_wrong_row_size_of_a_retry_decides_a_late_first_attempt` drops the first attempt in a proxy, and delivers it after the row was replaced, also across a restart of all nodes.
