@@ -33,10 +33,8 @@ class AgentHost {
   virtual absl::Status CheckCluster(const std::string& /*cluster_id*/) const {
     return absl::OkStatus();
   }
-  // Fails if the node's logs are from another history than etcd's `map`. `stored_map` is the
-  // node's own.
-  virtual absl::Status CheckHistory(const protocol::SlotMap& /*stored_map*/,
-                                    const protocol::SlotMap& /*map*/) const {
+  // Fails if the node's logs are from another history than etcd's `map`.
+  virtual absl::Status CheckHistory(const protocol::SlotMap& /*map*/) const {
     return absl::OkStatus();
   }
   // This process is registered as `incarnation`. Precedes the first PublishMap().

@@ -45,13 +45,23 @@ struct QuorumSet {
   bool operator==(const QuorumSet&) const = default;
 };
 
-// Empty in a cluster's first map, and in a map of an earlier format.
+struct EpochRange {
+  Epoch first = 0;
+  Epoch last = 0;  // Inclusive.
+
+  auto operator<=>(const EpochRange&) const = default;
+};
+
+// Empty in a cluster's first map. A map of format 1 or 2 has no ancestors and no quorum sets.
 struct MapLineage {
   // Sorted. The first is the newest ancestor that the committer knew to be confirmed. The others
   // are the ancestors after it.
   std::vector<MapStamp> ancestors;
   // The map needs a quorum of each. The last one is current; the others are being replaced.
   std::vector<QuorumSet> quorum_sets;
+  // Sorted and disjoint. They include the epoch of each configuration that has been replaced while
+  // pending since its slot's last activation. See control/confirmation/superseded_epochs.h.
+  std::vector<EpochRange> superseded_epochs;
 
   bool operator==(const MapLineage&) const = default;
 };

@@ -13,11 +13,13 @@ namespace {
 
 // etcd and the map files of an upgraded cluster still hold maps of the earlier versions.
 constexpr uint8_t kMinFormatVersion = 1;
-constexpr uint8_t kFormatVersion = 4;
+constexpr uint8_t kFormatVersion = 5;
 // Before it, a map had no lineage, and the table catalog was in keys.
 constexpr uint8_t kFirstCatalogFormatVersion = 3;
 // Before it, a map had no CatalogRecovery and no original targets.
 constexpr uint8_t kFirstOriginalTargetFormatVersion = 4;
+// Before it, a map had no superseded epochs.
+constexpr uint8_t kFirstSupersededEpochFormatVersion = 5;
 // One varint holds the state of a node in these low bits, and its impairment above them.
 constexpr int kNodeStateBitCount = 2;
 constexpr uint64_t kNodeStateMask = (1 << kNodeStateBitCount) - 1;
@@ -145,7 +147,7 @@ void AppendLineage(std::string& output, const MapLineage& lineage) {
 
 MapLineage ReadLineage(ByteReader& reader, MapVersion version) {
   MapLineage lineage;
-  auto& [ancestors, quorum_sets] = lineage;
+  auto& [ancestors, quorum_sets, superseded_epochs] = lineage;
   for (size_t count = reader.ReadVarint(); count > 0 && reader.IsValid(); --count) {
     const auto stamp = reader.ReadFixed<MapStamp>();
     if (stamp.version >= version || (!ancestors.empty() && stamp <= ancestors.back())) {
@@ -157,6 +159,24 @@ MapLineage ReadLineage(ByteReader& reader, MapVersion version) {
     quorum_sets.push_back({.nodes = ReadNodeSet(reader), .restarted_nodes = ReadNodeSet(reader)});
   }
   return lineage;
+}
+
+void AppendEpochRanges(std::string& output, const std::vector<EpochRange>& ranges) {
+  AppendVarint(output, ranges.size());
+  for (const auto [first, last] : ranges) {
+    AppendVarint(output, first);
+    AppendVarint(output, last - first);
+  }
+}
+
+std::vector<EpochRange> ReadEpochRanges(ByteReader& reader, MapVersion version) {
+  std::vector<EpochRange> ranges;
+  for (size_t count = reader.ReadVarint(); count > 0 && reader.IsValid(); --count) {
+    const Epoch first = reader.ReadVarint(version);
+    if (!ranges.empty() && first <= ranges.back().last) reader.Fail();
+    ranges.push_back({first, first + reader.ReadVarint(version - first)});
+  }
+  return ranges;
 }
 
 void AppendNodeChanges(std::string& output, const SlotMap& base, const SlotMap& next) {
@@ -233,6 +253,9 @@ absl::StatusOr<MapDelta> DecodeMapDelta(std::string_view bytes) {
   } else {
     delta.catalog = {.migration_stage = MigrationStage::kCopying};
   }
+  changes.lineage.superseded_epochs = format_version >= kFirstSupersededEpochFormatVersion
+                                          ? ReadEpochRanges(reader, changes.version)
+                                          : std::vector<EpochRange>{{0, changes.version}};
   delta.removed_nodes = ReadNodeIds<std::vector<NodeId>>(reader, kMaxNodeCount);
   for (const NodeId node : ReadNodeIds<std::vector<NodeId>>(reader, kMaxNodeCount)) {
     changes.nodes[node] = ReadNodeInfo(reader, changes.version);
@@ -293,6 +316,7 @@ std::string EncodeMapDelta(const SlotMap& base, const SlotMap& next) {
   AppendField(output, next.catalog == base.catalog ? std::nullopt : std::optional(next.catalog));
   if (next.catalog != base.catalog) AppendField(output, next.catalog.recovery);
   AppendLineage(output, next.lineage);
+  AppendEpochRanges(output, next.lineage.superseded_epochs);
   AppendNodeChanges(output, base, next);
   AppendRangeChanges(output, base, next);
   AppendFixed(output, ComputeChecksum(output));

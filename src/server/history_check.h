@@ -11,18 +11,17 @@
 
 namespace slotkv::server {
 
-// The epoch of a slot's last committed entry.
-struct LastCommit {
+// The epoch of a slot's last entry, whether or not it is committed.
+struct LogEnd {
   SlotId slot = 0;
   Epoch epoch = 0;
 };
 
-// Omits the slots without a commit. Threads: the core of `partition`.
-std::vector<LastCommit> ListLastCommits(const storage::Partition& partition, size_t partition_index,
-                                        size_t partition_count);
+// Omits the slots without a log. Threads: the core of `partition`.
+std::vector<LogEnd> ListLogEnds(const storage::Partition& partition, size_t partition_index,
+                                size_t partition_count);
 
-// Fails if neither `stored_map`, which is the node's own, nor etcd's `map` explains `commit`.
-absl::Status CheckLastCommit(LastCommit commit, size_t partition_index,
-                             const protocol::SlotMap& stored_map, const protocol::SlotMap& map);
+// Fails if the history of etcd's `map` has no configuration that explains `end`.
+absl::Status CheckLogEnd(LogEnd end, size_t partition_index, const protocol::SlotMap& map);
 
 }  // namespace slotkv::server

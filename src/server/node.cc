@@ -283,12 +283,9 @@ class WiredNode final : public Node,
     return CheckClusterId(identity_, cluster_id);
   }
 
-  absl::Status CheckHistory(const protocol::SlotMap& stored_map,
-                            const protocol::SlotMap& map) const override {
-    for (const auto& [index, commits] : last_commits_) {
-      for (const LastCommit commit : commits) {
-        SLOTKV_RETURN_IF_ERROR(CheckLastCommit(commit, index, stored_map, map));
-      }
+  absl::Status CheckHistory(const protocol::SlotMap& map) const override {
+    for (const auto& [index, ends] : log_ends_) {
+      for (const LogEnd end : ends) SLOTKV_RETURN_IF_ERROR(CheckLogEnd(end, index, map));
     }
     return absl::OkStatus();
   }
@@ -298,7 +295,7 @@ class WiredNode final : public Node,
     if (const absl::Status status = store_->FinishMigration(); !status.ok()) return Exit(status);
     network_->Start(cluster_id, incarnation);
     is_registered_ = true;
-    last_commits_.clear();
+    log_ends_.clear();
   }
 
   void PublishMap(std::shared_ptr<const protocol::SlotMap> map) override {
@@ -411,11 +408,11 @@ class WiredNode final : public Node,
       key_count += tables.GetStats().key_count.Get();
       environment_.control_loop.Post(index % cores_.size(), [this, index, &tables] {
         ShrinkIndex(budget_, identity_.partition_count, tables);
-        std::vector<LastCommit> commits =
-            ListLastCommits(store_->GetPartition(index), index, identity_.partition_count);
+        std::vector<LogEnd> ends =
+            ListLogEnds(store_->GetPartition(index), index, identity_.partition_count);
         environment_.loops[index % cores_.size()]->Post(
-            kControlLoop, [this, index, commits = std::move(commits)]() mutable {
-              RecordLastCommits(index, std::move(commits));
+            kControlLoop, [this, index, ends = std::move(ends)]() mutable {
+              RecordLogEnds(index, std::move(ends));
             });
       });
     }
@@ -423,9 +420,9 @@ class WiredNode final : public Node,
                  identity_.partition_count);
   }
 
-  void RecordLastCommits(size_t partition_index, std::vector<LastCommit> commits) {
-    last_commits_[partition_index] = std::move(commits);
-    if (last_commits_.size() == identity_.partition_count) agent_->Start();
+  void RecordLogEnds(size_t partition_index, std::vector<LogEnd> ends) {
+    log_ends_[partition_index] = std::move(ends);
+    if (log_ends_.size() == identity_.partition_count) agent_->Start();
   }
 
   void OnCoreAppliedMap(LoopIndex core, MapVersion version) override {
@@ -476,8 +473,8 @@ class WiredNode final : public Node,
   bool is_registered_ = false;
   std::shared_ptr<const protocol::SlotMap> map_;  // Null until the registration is confirmed.
   size_t recovered_partition_count_ = 0;
-  std::map<size_t, std::vector<LastCommit>> last_commits_;  // By partition, until the registration.
-  std::vector<MapVersion> applied_map_versions_;            // By core.
+  std::map<size_t, std::vector<LogEnd>> log_ends_;  // By partition, until the registration.
+  std::vector<MapVersion> applied_map_versions_;    // By core.
   std::unique_ptr<io::Timer> exit_timer_;
   bool is_shutting_down_ = false;
   bool has_exited_ = false;

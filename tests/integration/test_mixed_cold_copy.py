@@ -5,7 +5,6 @@ import shutil
 
 import pytest
 
-from harness.known_bugs import expect_known_bug, mark_known_bug
 from harness.programs import wait_until
 
 PARTITION_FILE = "partition-0.data"
@@ -49,7 +48,7 @@ def discard_history(cluster, tmp_path, version_margin):
 def check_refusal_and_recovery(cluster):
     for _ in range(2):  # The first refusal must not hide the mismatch from the second start.
         result = cluster.run_local("start", expected_status=1)
-        assert f"{PARTITION_FILE} has a commit of slot" in result.stderr
+        assert f"{PARTITION_FILE} has an entry of slot" in result.stderr
     (cluster.get_data_directory(2) / PARTITION_FILE).unlink()
     cluster.run_local("start")
     cluster.wait_until_settled()
@@ -102,7 +101,6 @@ def raise_pending_epochs(cluster, stopped_node, version):
     cluster.kill_processes(other_node)
 
 
-@mark_known_bug("any epoch below a pending one passes for that of a superseded configuration")
 @pytest.mark.parametrize("has_slot_maps", [True, False])
 def test_discarded_history_below_pending_epochs_reverts_no_write(cluster, tmp_path, has_slot_maps):
     cluster.create(cores=1)
@@ -114,8 +112,4 @@ def test_discarded_history_below_pending_epochs_reverts_no_write(cluster, tmp_pa
     (directory / PARTITION_FILE).replace(cluster.get_data_directory(2) / PARTITION_FILE)
     if not has_slot_maps:
         (cluster.get_data_directory(2) / "slot_maps").unlink()
-    cluster.run_local("start")
-    cluster.wait_until_settled()
-    value = cluster.connect_to_cluster().get("key")
-    with expect_known_bug():
-        assert value == b"acknowledged"
+    check_refusal_and_recovery(cluster)

@@ -25,8 +25,18 @@
 
 **Second fix.** The check at the start covers every slot, and no longer trusts the stored version. A commit must be of the active epoch or an earlier one in etcd's map, of its pending one, or at most of a configuration that was pending in the node's stored map. That last case is the superseded provisional activation, which the tester's simpler rule would have refused.
 
-**What remains.** A foreign file passes for a slot that had a pending configuration when the node stopped, if that holds for all of the file's newer slots. It also passes without `slot_maps` or without a commit mark. The map could close this by keeping the oldest pending epoch since the last activation: a seal could then ignore every log between the two. That changes the map's format, and was not built.
+**That left two triggers,** which I then reproduced on real processes. With one of three nodes stopped, no seal completes, and each restart of another replaces the pending configurations. Every epoch between the active and the pending one then passed, by the node's stored map or, without `slot_maps`, by etcd's. All three replicas ended with the discarded value. A log without a commit in its last epoch was not checked at all.
 
-**Cost.** One pass over the slots at the start, and 16 bytes for each until the registration. A node is refused wrongly if its `slot_maps` is older than a provisional activation that a later configuration has superseded, until that one is active. A node that `restore-metadata --force` has discarded can be refused too, and needs an empty directory.
+**Third fix: the map knows its epochs.** Each map lists the epochs of the configurations that were replaced while pending, until no slot with a lower active epoch is pending. The last entry of a log must be of the active epoch or an earlier one, of the pending one, or of one in that list. The node's stored map and the commit mark no longer matter, and the seal is unchanged. A log of a lower foreign epoch is never adopted, and takes a copy at its first conflict.
 
-**Tests.** `test_file_of_a_discarded_history_reverts_no_write` and `test_discarded_history_below_the_map_version_reverts_no_write`. Without their fixes, the first start times out with no slot available, and the second succeeds. The tester's script holds with the file and with the directory.
+| Considered | Why not |
+|---|---|
+| The oldest pending epoch since the activation | A restart between two pending configurations skips a million versions, and the discarded epochs fit in between. |
+| A list for each slot | The largest map would exceed etcd's limit for a request. One list has a few hundred bytes at most. |
+| Refusing only epochs above the map's version | The first fix, which restarts bypass. |
+
+**What remains.** Epochs are only numbers. If the random gaps give the file exactly the epochs of this history, it passes: a chance of about one in a million for each epoch that the map names. A list of over 64 ranges joins the closest ones, and then accepts the epochs between them. That takes 64 restarts during which one slot never activates. A map of an earlier format stands for all epochs up to its version, until its pending configurations are active.
+
+**Cost.** Map format 5. One more pass over the ranges for each map. One pass over the slots at the start, and 16 bytes for each until the registration. A node that has lost `slot_maps` while etcd was rolled back is refused until `restore-metadata`. A node that `restore-metadata --force` has discarded can be refused until its slots have a new configuration.
+
+**Tests.** `test_file_of_a_discarded_history_reverts_no_write`, `test_discarded_history_below_the_map_version_reverts_no_write` and `test_discarded_history_below_pending_epochs_reverts_no_write`. Without their fixes, the first start times out with no slot available, and the others succeed. `SupersededEpochsTest` has the rules of the list. The simulator shows the opposite error: with the planted bug `forget_superseded_epoch`, it refuses a legitimate restart within 30 seeds.

@@ -1,6 +1,7 @@
 #include "control/confirmation/map_confirmation.h"
 
 #include "base/instrumentation.h"
+#include "control/confirmation/superseded_epochs.h"
 
 namespace slotkv::control {
 namespace {
@@ -114,7 +115,7 @@ void MapConfirmation::UpdateQuorumSets(SlotMap& next, const NodeSet& reachable_n
 }
 
 void MapConfirmation::LinkMap(SlotMap& next) const {
-  auto& [ancestors, quorum_sets] = next.lineage;
+  auto& [ancestors, quorum_sets, superseded_epochs] = next.lineage;
   ancestors.push_back(GetStamp(*latest_map_));
   std::erase_if(ancestors, [&](MapStamp stamp) {
     return stamp.version <= confirmed_stamp_.version && stamp != confirmed_stamp_;
@@ -123,6 +124,7 @@ void MapConfirmation::LinkMap(SlotMap& next) const {
   if (quorum_sets.empty()) quorum_sets = GetQuorumSets(*latest_map_);
   OmitFirstInitialNode(*latest_map_, next);
   MarkRestartedNodes(*latest_map_, next, quorum_sets);
+  InheritSupersededEpochs(*latest_map_, next);
 }
 
 }  // namespace slotkv::control

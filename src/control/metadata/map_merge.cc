@@ -6,6 +6,7 @@
 #include "base/instrumentation.h"
 #include "control/confirmation/map_confirmation.h"
 #include "control/confirmation/map_quorum.h"
+#include "control/confirmation/superseded_epochs.h"
 #include "control/placement/slot_rules.h"
 
 namespace slotkv::control {
@@ -145,6 +146,8 @@ SlotMap MergeMaps(const SlotMap& left, const SlotMap& right, uint64_t commit_id)
   merged.lineage = {.ancestors = MergeAncestors(trunk, branch)};
   if (may_have_taken_effect) AddQuorumSets(branch, merged);
   AddQuorumSets(trunk, merged);
+  if (may_have_taken_effect) InheritSupersededEpochs(branch, merged);
+  InheritSupersededEpochs(trunk, merged);
   return merged;
 }
 

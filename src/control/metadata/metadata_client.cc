@@ -199,9 +199,8 @@ absl::Status MetadataClient::HandleStoredMap(const MapPointer& known_map, Stored
     SetState(MetadataState::kStale, status);
     FenceStore(known_map, std::move(stored));
   } else {
-    if (known_map && !is_polling_) status = host_.CheckHistory(*known_map, *stored.map);
+    if (!is_polling_) status = host_.CheckHistory(*stored.map);
     if (!status.ok()) {
-      // The node must not store `stored.map`, whose pending configurations would hide the mismatch.
       on_fatal_error_(status);
       return status;
     }

@@ -31,7 +31,7 @@ foreach(bug acknowledge_at_one_replica activate_stale_epoch
             scan_ignores_order seal_omits_uncommitted_entries skip_lease_check skip_lease_wait skip_sync
             commit_before_invalidation keep_grants_of_ended_lease read_invalidated_key
             skip_commit_wait_on_follower skip_read_lease_check skip_read_lease_wait
-            limit_pending_voter writes_outpace_catch_up
+            forget_superseded_epoch limit_pending_voter writes_outpace_catch_up
             start_epoch_on_leader_only)
   add_test(NAME ClusterSimulation.CatchesPlantedBug/${bug}
            COMMAND slotkv-simulate --seed-count 10000 --planted-bug ${bug})
