@@ -1,5 +1,6 @@
 """Nodes whose clocks stop during a pause, as a virtual machine's can, without a failover."""
 
+import socket
 import struct
 import time
 
@@ -76,11 +77,11 @@ def suspend_all_threads(processes):
                            for process in processes for thread in process.threads()))
 
 
-def suspend_with_clocks(processes, pause_path):
+def suspend_with_clocks(processes, pause_path, pause_seconds=PAUSE_SECONDS):
     suspend_all_threads(processes)
-    time.sleep(PAUSE_SECONDS)
+    time.sleep(pause_seconds)
     with pause_path.open("r+b") as pause_file:
-        pause_file.write(struct.pack("l", PAUSE_SECONDS))
+        pause_file.write(struct.pack("l", pause_seconds))
 
 
 def read_unless_refused(connection):
@@ -187,3 +188,21 @@ def test_time_to_live_counts_a_pause_of_the_leader(cluster, tmp_path):
     assert seconds is None or 0 < seconds <= max_seconds
     cluster.run_local("start")
     assert 0 < execute_until_accepted(cluster.connect_to_cluster(), "TTL", key) <= max_seconds
+
+
+def test_write_that_is_probed_before_its_node_detects_a_pause_succeeds(cluster, tmp_path):
+    """The restart precedes the pause so closely that the write may have been resent in between."""
+    cluster.create(cores=1, server_option="read-mode=client_clock")
+    pause_path = restart_with_stoppable_clocks(cluster, [0], tmp_path)
+    [key] = cluster.list_keys_of_leader(0, 1)
+    leader, *peers, etcd = cluster.get_processes(0, 1, 2, 3)
+    etcd.suspend()  # Prevents a failover.
+    with cluster.open_socket() as connection:
+        suspend_with_clocks([leader], pause_path, pause_seconds=10)
+        connection.sendall(b"SET %s value\r\n" % key)
+        # The node then detects the pause before the probe is acknowledged.
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_QUICKACK, 0)
+        leader.resume()
+        reply = connection.makefile("rb").readline()
+    etcd.resume()
+    assert reply == b"+OK\r\n"

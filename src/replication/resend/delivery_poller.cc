@@ -10,6 +10,16 @@ constexpr Duration kMaxRoundTripTime = std::chrono::milliseconds(500);
 // An older sample is of a node that gets no heartbeats, so it would show one pause again and again.
 constexpr Duration kMaxSampleAge = std::chrono::seconds(1);
 
+void RecordProbe(OriginConnection& connection, uint64_t sequence) {
+  if (connection.query_time == Instant::min() ||
+      std::exchange(connection.probe_sequence, sequence) == sequence) {
+    return;
+  }
+  connection.probe_query_time = connection.query_time;
+  connection.probe_report_time =
+      (connection.query_time - connection.min_clock_offset).time_since_epoch().count();
+}
+
 }  // namespace
 
 void DeliveryPoller::RequestReport(OriginConnection& connection) {
@@ -29,6 +39,8 @@ void DeliveryPoller::RequestProbe(const protocol::WriteOrigin& origin, bool has_
 
 void DeliveryPoller::SendAwaitedQueries(Instant now) {
   for (auto& [id, query] : std::exchange(probes_, {})) {
+    const auto entry = table_.GetConnections().find(id);
+    if (entry != table_.GetConnections().end()) RecordProbe(entry->second, query.probe_sequence);
     query.query_time = now;
     SendMessage(query, AsBytes(id));
   }

@@ -73,6 +73,11 @@ struct OriginConnection {
   Instant wait_start_time = Instant::max();
   Instant unanswered_query_time = Instant::max();  // The first awaited one since the last report.
   OriginSeries series;
+  // The write that was probed last, and the awaited report that preceded its first probe. A later
+  // time of the reporter is after `probe_query_time`, however long the reporter has paused.
+  uint64_t probe_sequence = 0;
+  Instant probe_query_time = Instant::min();
+  uint64_t probe_report_time = 0;
   uint64_t finished_series_sequence = 0;  // No series through it has to be remembered.
   // Of the first and the last of its latest writes with protocol::kNewWriteFlag, without a pause.
   uint64_t new_write_sequence = UINT64_MAX;

@@ -9,12 +9,19 @@ namespace {
 // seen the connection end.
 constexpr Duration kMaxTransitTime = std::chrono::seconds(1);
 
+// A pause is detected late, so a probe can seem to precede it. A reply has no second first byte.
+Instant ConvertTime(const OriginConnection& connection, uint64_t time, Duration offset) {
+  return std::max(
+      Instant(Duration(connection.pause.AdjustTime(time) + offset.count())),
+      time > connection.probe_report_time ? connection.probe_query_time : Instant::min());
+}
+
 // The bounds of this node's clock when that of the reporter of `connection` showed `time`.
 Instant GetMinLocalTime(const OriginConnection& connection, uint64_t time) {
-  return Instant(Duration(connection.pause.AdjustTime(time) + connection.min_clock_offset.count()));
+  return ConvertTime(connection, time, connection.min_clock_offset);
 }
 Instant GetMaxLocalTime(const OriginConnection& connection, uint64_t time) {
-  return Instant(Duration(connection.pause.AdjustTime(time) + connection.max_clock_offset.count()));
+  return ConvertTime(connection, time, connection.max_clock_offset);
 }
 
 }  // namespace
