@@ -146,14 +146,15 @@ def test_unix_times_are_right_in_a_slot_that_began_under_wrong_wall_clocks(clust
     check_expiry_times()
 
 
-def test_writes_during_a_pause_of_the_leader_delay_no_other_key(cluster, tmp_path):
-    cluster.create(cores=1, server_option="read-mode=client_clock")
+@pytest.mark.parametrize("node_count", [3, 5])
+def test_writes_during_a_pause_of_the_leader_delay_no_other_key(cluster, tmp_path, node_count):
+    cluster.create(nodes=node_count, cores=1, server_option="read-mode=client_clock")
     offset_path = restart_with_stoppable_clocks(cluster, [0], tmp_path)
     keys = [key.decode() for key in cluster.list_keys_of_leader(0, 50)]
     execute_on_keys(cluster, "SET", keys, "value", "EX", HOUR_SECONDS)
     max_expiry_time = time.monotonic() + HOUR_SECONDS + MAX_LATENESS_SECONDS
     connection = cluster.connect_to_node(0).connection_pool.get_connection("SET")
-    leader, etcd = cluster.get_processes(0, 3)
+    leader, etcd = cluster.get_processes(0, node_count)
     etcd.suspend()  # Prevents a failover.
     suspend_with_clocks([leader], offset_path)
     min_expiry_time = time.monotonic() + HOUR_SECONDS
@@ -162,6 +163,7 @@ def test_writes_during_a_pause_of_the_leader_delay_no_other_key(cluster, tmp_pat
         connection.send_command("SET", key, "value", "EX", HOUR_SECONDS)
     leader.resume()
     assert all(read_acceptance(connection) for _ in later_keys)
+    etcd.resume()
 
     def check_remaining_times():
         start_time = time.monotonic()
@@ -171,7 +173,6 @@ def test_writes_during_a_pause_of_the_leader_delay_no_other_key(cluster, tmp_pat
 
     check_remaining_times()
     cluster.kill_processes(0)
-    etcd.resume()
     # Without the library, the node's clock would jump ahead within one boot.
     cluster.run_local("start", environment={"LD_PRELOAD": str(tmp_path / "clock.so"),
                                             "PAUSE_FILE": str(offset_path)})

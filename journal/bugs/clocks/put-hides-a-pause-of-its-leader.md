@@ -23,9 +23,9 @@ Writing each such put again with a later time was the alternative. It was reject
 - A Unix time is converted by the wall clock, which may have counted the pause. Its write is anchored at the conversion, and its slot loses the pause.
 - The followers get a stamp that lacks the pause. The slot's next expiring write or change of leader corrects them, but a crash of the leader before that loses the pause.
 
-**An open lead.** The test also had a variant with five nodes, which I removed because it failed in about one of 20 runs on busy processors. The resumed node then answered none of the 50 queued writes, and closed their connection.
-In the one run that I examined, that took 12 s, the node was alive, and it had forwarded 50 commands, so it probably did not lead those slots. etcd was paused. I did not find the cause, nor whether earlier versions do the same. Three nodes never showed it in 80 runs.
-A later run of that case showed it in 13 of 48 runs before this fix (8deb1ee8), and in 3 of 48 after it. So it is older.
+**The test was weakened twice,** and both changes are undone. Its variant with five nodes had hit [an older stall](probe-seems-to-precede-a-pause.md). It also kept etcd paused during its check, for fear of a failover; no failure was traced to one.
+
+**A lead.** A tester read that a run of updates skips the wait. That was true only before the fix of the regression: `CanJoinRun()` now makes each update of a run await its own confirmation.
 
 **Cost.** Except in `lease` mode, such a write takes one more round trip. A delayable one requests it when it is queued, so that the commit window hides it.
 On loopback, at a load average of 140, three alternating runs of test builds showed no cost above the noise: 52, 44 and 61 thousand expiring puts per second before, and 31, 62 and 69 afterwards, each within 15% of its plain puts.
