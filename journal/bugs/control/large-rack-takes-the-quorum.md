@@ -13,4 +13,7 @@ Racks of 3, 2 and 1 wait if one of five stays down after a power loss. That mach
 
 **Undone.** The first version also shrank a rack of more than half. An independent model tester showed that racks of 3, 1 and 1 then stopped if two nodes of different racks died. The loss of such a rack thus still stops every failover. The rejected option would serve both cases.
 
-**Tests.** `QuorumWaitTest.SlotsFailOverFromAnyRackWithUpToHalfOfTheNodes` and `RacksNeverLowerTheCountOfNodesThatMayFail`.
+**Two dead nodes disabled the rule,** as an independent model tester read. It applies only if bad disks stay a minority, and it counted a third of all nodes that have slots or are down. Six nodes of which two were dead and repaired thus kept all four in the set.
+It now counts the nodes that have slots, as the guarantees do.
+
+**Tests.** `QuorumWaitTest.SlotsFailOverFromAnyRackWithUpToHalfOfTheNodes`, `SlotsFailOverFromTheLargestRackBesideTwoReplacedNodes` and `RacksNeverLowerTheCountOfNodesThatMayFail`.

@@ -11,12 +11,16 @@ using protocol::NodeSet;
 using protocol::QuorumSet;
 using protocol::SlotMap;
 
+NodeSet GetNodesWithSlots(const SlotMap& map) {
+  const DataNodes data_nodes(map);
+  return data_nodes.GetVoters() | data_nodes.GetTargets();
+}
+
 // At most one replica of each slot has a bad disk, and a set that has shrunk can have all of those.
 // A running node without slots does not count.
 size_t CountBadDisks(const SlotMap& map, NodeSet nodes) {
   if (!SLOTKV_PLANTED_BUG("count_bad_disks_per_set")) {
-    const DataNodes data_nodes(map);
-    nodes |= data_nodes.GetVoters() | data_nodes.GetTargets();
+    nodes |= GetNodesWithSlots(map);
     for (const auto& [node, info] : map.nodes) {
       if (info.state == protocol::NodeState::kDown) nodes.set(node);
     }
@@ -50,8 +54,9 @@ NodeSet LimitLargestRack(const SlotMap& map, NodeSet nodes, size_t min_node_coun
   }
   if (nodes_by_rack.size() < kReplicaCount || node_count <= min_node_count) return nodes;
   for (const auto& [rack, rack_nodes] : nodes_by_rack) {
-    // Bad disks must remain a minority.
-    if (2 * rack_nodes.size() == node_count && rack_nodes.size() > CountBadDisks(map, nodes)) {
+    // Bad disks must remain a minority. A failed node whose slots have moved adds none.
+    if (2 * rack_nodes.size() == node_count &&
+        rack_nodes.size() > GetNodesWithSlots(map).count() / kReplicaCount) {
       return nodes.reset(rack_nodes.back());
     }
   }

@@ -31,6 +31,18 @@ TEST(QuorumWaitTest, SlotsFailOverFromAnyRackWithUpToHalfOfTheNodes) {
   }
 }
 
+TEST(QuorumWaitTest, SlotsFailOverFromTheLargestRackBesideTwoReplacedNodes) {
+  AgentCluster cluster(6, /*seed=*/1, /*slot_count=*/60,
+                       {{0, "a"}, {1, "a"}, {2, "b"}, {3, "b"}, {4, "c"}, {5, "c"}});
+  ASSERT_TRUE(cluster.WaitUntilSettled());
+  for (const NodeId node : {3, 5}) {
+    cluster.KillNode(node);
+    cluster.world.RunFor(cluster.repair_delay + 20s);
+  }
+  for (const NodeId node : {0, 1}) cluster.KillNode(node);
+  for (const NodeId node : {0, 1}) EXPECT_TRUE(cluster.WaitForFailover(node, 6s));
+}
+
 TEST(QuorumWaitTest, RacksNeverLowerTheCountOfNodesThatMayFail) {
   for (const std::string_view rack_names : {"aaabc", "aaabbc", "aaaabbc"}) {
     SCOPED_TRACE(rack_names);
