@@ -39,6 +39,7 @@ void AppendBody(std::string& output, const Heartbeat& heartbeat) {
   AppendMilliseconds(output, heartbeat.echo_hold);
   AppendVarint(output, static_cast<uint64_t>(heartbeat.requested_lease));
   AppendVarint(output, static_cast<uint64_t>(heartbeat.given_lease));
+  AppendTime(output, heartbeat.continuity_start_time);
 }
 
 replication::LeaseLength ReadLeaseLength(ByteReader& reader) {
@@ -59,7 +60,8 @@ Message ReadHeartbeat(ByteReader& reader) {
                    .commit_offer_id = reader.ReadFixed<uint64_t>(),
                    .echo_hold = ReadMilliseconds(reader),
                    .requested_lease = ReadLeaseLength(reader),
-                   .given_lease = ReadLeaseLength(reader)};
+                   .given_lease = ReadLeaseLength(reader),
+                   .continuity_start_time = ReadTime(reader)};
 }
 
 void AppendBody(std::string& output, const MapRequest& request) {

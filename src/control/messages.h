@@ -39,6 +39,7 @@ struct Heartbeat {
   Duration echo_hold{};          // Since the sender received the heartbeat of `echo_time`.
   replication::LeaseLength requested_lease = replication::LeaseLength::kLong;
   replication::LeaseLength given_lease = replication::LeaseLength::kLong;  // With the answer.
+  Instant continuity_start_time;  // See replication::PeerClocks.
 
   bool operator==(const Heartbeat&) const = default;
 };

@@ -178,3 +178,24 @@ def test_writes_during_a_pause_of_the_leader_delay_no_other_key(cluster, tmp_pat
                                             "PAUSE_FILE": str(offset_path)})
     cluster.wait_until_settled()
     check_remaining_times()
+
+
+def test_time_to_live_counts_a_pause_of_two_of_three_replicas(cluster, tmp_path):
+    cluster.create(cores=1)
+    offset_path = restart_with_stoppable_clocks(cluster, [0, 1], tmp_path)
+    min_expiry_time = time.monotonic() + HOUR_SECONDS
+    execute_on_keys(cluster, "SET", KEYS, "value", "EX", HOUR_SECONDS)
+    # PeerClocksTest has the exact delay. Each stall of the third node adds to it.
+    max_expiry_time = time.monotonic() + HOUR_SECONDS + 2 * PAUSE_SECONDS - 1
+    processes = cluster.get_processes(0, 1)
+    suspend_with_clocks(processes, offset_path, 2 * PAUSE_SECONDS)
+    for process in processes:
+        process.resume()
+
+    def is_pause_counted():
+        start_time = time.monotonic()
+        remaining_ms = execute_on_keys(cluster, "PTTL", KEYS)
+        assert min(remaining_ms) + 2 >= (min_expiry_time - time.monotonic()) * 1000
+        return max(remaining_ms) <= (max_expiry_time - start_time) * 1000
+
+    wait_until(is_pause_counted)

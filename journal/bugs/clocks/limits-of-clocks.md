@@ -29,7 +29,7 @@ A paused leader that accepts an expiring put [no longer delays the other keys](p
 |---|---|
 | All machines reboot | It holds for three nodes, and whenever the whole cluster reboots. In a larger cluster, the three replicas of one slot must reboot together while others run; the unbuilt log frame above would cover that. |
 | All replicas pause | It holds. A client's or etcd's clock is one more clock that may have jumped. |
-| Two of three pause | It is a choice, not a proof: the guarantees assume that no monotonic clock runs fast, which excludes the second run. But one such machine would then delete keys in every slot, which cannot be undone, and a late key is the smaller harm. Among more nodes, the peers already outvote the two. |
+| Two of three pause | It is a choice, not a proof: the guarantees assume that no monotonic clock runs fast, which excludes the second run. But one such machine would then delete keys in every slot, which cannot be undone, and a late key is the smaller harm. Among more nodes, the peers already outvote the two. It has since been [fixed](pause-of-two-replicas-is-lost.md): the third knows whether its clock can have jumped. |
 | A put only in a rebooted leader's log | It holds. The new wait for a voter's clock does not help, since the voter keeps no record of it. |
 
 Tests: `test_time_to_live_counts_a_pause_of_all_replicas`. `SlotTimeTest.RebootOfAllMachinesContinuesFromTheLastCheckpoint` expects the delay of a reboot.

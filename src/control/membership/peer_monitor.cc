@@ -92,8 +92,13 @@ void PeerMonitor::SendConfirmationRound() {
 void PeerMonitor::RecordClocks(Member sender, const Heartbeat& heartbeat, bool is_answer) {
   const replication::ClockSample sample{heartbeat.echo_time, heartbeat.send_time, loop_.GetTime()};
   replication::PeerClocks& clocks = leases_.GetPeerClocks();
-  if (!is_answer) return clocks.DetectPause(sender, sample.peer_time, sample.reply_time);
-  clocks.RecordSample(sender, sample);
+  if (is_answer) {
+    clocks.RecordSample(sender, sample);
+  } else {
+    clocks.DetectPause(sender, sample.peer_time, sample.reply_time);
+  }
+  clocks.RecordContinuity(sender, heartbeat.continuity_start_time, sample.peer_time);
+  if (!is_answer) return;
   leases_.GetUnixTimeEstimator().RecordSample(sender.node, sample, heartbeat.unix_time_ms,
                                               loop_.GetUnixTimeMs());
 }
@@ -116,6 +121,7 @@ void PeerMonitor::SendHeartbeat(NodeId node, WatchedPeer& peer, HeartbeatKind ki
     peer.link_delay.RecordRequest(heartbeat.send_time, max_hold);
   }
   leases_.GetPeerClocks().RecordTick(heartbeat.send_time);
+  heartbeat.continuity_start_time = leases_.GetPeerClocks().GetContinuityStartTime();
   if (echo_time) {
     leases_.RecordSupportGiven(node, heartbeat.send_time, heartbeat.given_lease);
     heartbeat.echo_incarnation = peer.incarnation;

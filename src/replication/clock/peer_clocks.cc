@@ -40,8 +40,27 @@ void PeerClocks::SetLivePeers(std::span<const NodeId> nodes) {
 }
 
 void PeerClocks::RecordTick(Instant now) {
-  if (now - kMinTickGap > tick_time_.load()) tick_gap_.Store(GetTickGap(now));
+  const bool is_after_gap = now - kMinTickGap > tick_time_.load();
+  if (is_after_gap) tick_gap_.Store(GetTickGap(now));
+  if (is_after_gap || tick_time_.load() == Instant::max()) continuity_start_time_ = now;
   tick_time_ = now;
+}
+
+void PeerClocks::RecordContinuity(Member peer, Instant start_time, Instant peer_time) {
+  const auto has_new_pause = [&](const PeerState& state) {
+    return state.incarnation == peer.incarnation && state.suspicion_start_peer_time != Instant() &&
+           peer_time >= state.suspicion_peer_time;
+  };
+  if (!has_new_pause(peers_[peer.node].Load()) || !IsValidMonotonicTime(start_time)) return;
+  Pause pause{};
+  peers_[peer.node].Update([&](PeerState& state) {
+    if (!has_new_pause(state)) return;
+    pause = state.suspected_pause;
+    pause.duration -= std::max(start_time - state.suspicion_start_peer_time, Duration::zero());
+    state.suspicion_start_peer_time = {};
+  });
+  // A shorter jump leaves no long gap.
+  if (pause.duration > kMinTickGap) pauses_.RecordPause(pause);
 }
 
 PauseLog::Pause PeerClocks::GetTickGap(Instant now) const {
@@ -61,6 +80,7 @@ void PeerClocks::DetectPause(Member peer, Instant peer_time, Instant now) {
     if (state.incarnation != peer.incarnation || peer_time < state.suspicion_peer_time) return;
     state.suspected_pause = pause;
     state.suspicion_peer_time = peer_time;
+    state.suspicion_start_peer_time = previous->peer_time;
   });
   suspected_pause_.Update([&](Pause& latest) {
     // The messages that were queued during one pause each show a part of it.

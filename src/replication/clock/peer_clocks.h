@@ -23,15 +23,21 @@ struct ClockSample {
 // Compares the monotonic clock of this process with those of its peers, to find where it has
 // stopped or jumped ahead.
 //
-// Counting a pause makes keys expire sooner, so it needs most of the *live peers*: one peer's clock
-// may have jumped instead. Discounting a jump makes them expire later, so it needs only one.
-// Threads: any, except that the control loop calls the first two methods.
+// Counting a pause makes keys expire sooner, and a peer's clock may have jumped instead. So it
+// needs most of the *live peers*, or one that has read its clock too often for such a jump.
+// Discounting a jump makes them expire later, so it needs only one. Threads: any, except that the
+// control loop calls the first four methods.
 class PeerClocks {
  public:
   // `nodes` are the heartbeat peers that are not marked down.
   void SetLivePeers(std::span<const NodeId> nodes);
   // Call it before each heartbeat. The clock can have jumped only in a long gap between two calls.
   void RecordTick(Instant now);
+  // Returns the time since which the ticks have had no long gap. Requires: there was a tick.
+  Instant GetContinuityStartTime() const { return continuity_start_time_; }
+  // Records the part of a pause that `peer` has measured after its GetContinuityStartTime(), which
+  // was `start_time` at its tick of `peer_time`. Call it after DetectPause() or RecordSample().
+  void RecordContinuity(Member peer, Instant start_time, Instant peer_time);
 
   // Records the pause that a message of `peer_time` shows, if any. Otherwise it writes no shared
   // memory. Requires: `now` was read after the message arrived.
@@ -65,6 +71,8 @@ class PeerClocks {
     ClockSample short_sample;         // The latest whose round trip is too short to contain a jump.
     PauseLog::Pause suspected_pause;  // The latest that this peer's clock has shown.
     Instant suspicion_peer_time;      // The reading that showed it, or Instant::min().
+    // The reading that preceded it, or zero once RecordContinuity() has examined the pause.
+    Instant suspicion_start_peer_time;
   };
 
   // Records the part of `pause` that most live peers have shown.
@@ -75,6 +83,7 @@ class PeerClocks {
   PauseLog jumps_;  // The pauses of real time, as this clock sees it.
   std::atomic<Instant> tick_time_{Instant::max()};
   SequenceLocked<PauseLog::Pause> tick_gap_;  // The latest long one.
+  Instant continuity_start_time_;
   SequenceLocked<PauseLog::Pause> suspected_pause_;
   std::atomic<int64_t> suspected_sum_ns_{0};
   std::atomic<size_t> live_peer_count_{0};

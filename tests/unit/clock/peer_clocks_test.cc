@@ -19,6 +19,7 @@ class PeerClocksTest : public testing::Test {
     Duration monotonic_error{};
     Duration wall_error{};
     bool is_silent = false;
+    std::optional<Instant> continuity_start_time;  // Without it, each tick follows a long gap.
   };
 
   void StartNodes(std::vector<Machine> machines) {
@@ -40,6 +41,9 @@ class PeerClocksTest : public testing::Test {
         if (machines_[node].is_silent) continue;
         const ClockSample sample{GetTime(0), GetTime(node), GetTime(0)};
         peers_.RecordSample({node, 1}, sample);
+        peers_.RecordContinuity({node, 1},
+                                machines_[node].continuity_start_time.value_or(GetTime(node)),
+                                GetTime(node));
         estimator_.RecordSample(node, sample, GetWallTimeMs(node), GetWallTimeMs(0));
       }
     }
@@ -103,12 +107,50 @@ TEST_F(PeerClocksTest, PauseOfEitherSurvivorBesideADeadNodeMovesNoTime) {
   }
 }
 
-TEST_F(PeerClocksTest, PauseOfAMinorityCountsAndThatOfAMajorityIsLost) {
+TEST_F(PeerClocksTest, PauseOfAMinorityCountsAndThatOfAMajorityIsLostBesideStalledPeers) {
   StartNodes(5);
   PauseNodes({0, 1}, 20s);
   EXPECT_EQ(GetSlotLagMs(), 0);
   PauseNodes({0, 1, 2}, 20s);
   EXPECT_EQ(GetSlotLagMs(), 20'000);
+}
+
+TEST_F(PeerClocksTest, PauseOfAMajorityCountsSinceTheLastStallOfTheOtherPeer) {
+  StartNodes(3);
+  machines_[2].continuity_start_time = GetTime(2);
+  PauseNodes({0, 1}, 20s);
+  EXPECT_EQ(GetSlotLagMs(), 0);
+  machines_[2].continuity_start_time = GetTime(2) + 5s;
+  PauseNodes({0, 1}, 20s);
+  EXPECT_EQ(GetSlotLagMs(), 5000);
+}
+
+TEST_F(PeerClocksTest, PauseThatAConfirmationHasShownCountsAtTheNextHeartbeat) {
+  StartNodes(3);
+  const Instant continuity_start_time = GetTime(2);
+  machines_[2].continuity_start_time = continuity_start_time;
+  real_time_ += 20s;
+  for (const NodeId node : {0, 1}) ShiftBothClocks(node, -20s);
+  real_time_ += 1ms;
+  peers_.RecordSample({2, 1}, {GetTime(0), GetTime(2), GetTime(0)});
+  // An older heartbeat says nothing about a jump that has followed it.
+  peers_.RecordContinuity({2, 1}, continuity_start_time, GetTime(2) - 1ms);
+  EXPECT_EQ(GetSlotLagMs(), 20'000);
+  RunHeartbeats(1);
+  EXPECT_EQ(GetSlotLagMs(), 0);
+}
+
+TEST_F(PeerClocksTest, NoJumpOfAPeerThatTicksCountsAsAPause) {
+  StartNodes(3);
+  PeerClocks peer;
+  peer.RecordTick(GetTime(1));
+  for (Duration jump = 50ms; jump < 3s; jump += 10ms) {
+    ShiftBothClocks(1, jump);
+    peer.RecordTick(GetTime(1) + 100ms);
+    machines_[1].continuity_start_time = peer.GetContinuityStartTime();
+    RunHeartbeats(1);
+    ASSERT_EQ(GetSlotLagMs(), 0) << jump / 1ms;
+  }
 }
 
 TEST_F(PeerClocksTest, DriftIsNoPause) {
@@ -183,6 +225,7 @@ TEST_F(PeerClocksTest, ExtremeTimesInAMessageAreIgnored) {
     peers_.RecordSample({1, 1}, {time, GetTime(1), GetTime(0)});
     peers_.RecordSample({1, 1}, {GetTime(0), time, GetTime(0)});
     peers_.DetectPause({1, 1}, time, GetTime(0));
+    peers_.RecordContinuity({1, 1}, time, time);
     estimator_.RecordSample(1, {time, time, GetTime(0)}, UINT64_MAX, GetWallTimeMs(0));
   }
   EXPECT_EQ(GetSlotLagMs(), 0);
