@@ -18,7 +18,7 @@ constexpr uint8_t kFormatVersion = 5;
 constexpr uint8_t kFirstCatalogFormatVersion = 3;
 // Before it, a map had no CatalogRecovery and no original targets.
 constexpr uint8_t kFirstOriginalTargetFormatVersion = 4;
-// Before it, a map had no superseded epochs.
+// Before it, a map had no superseded epochs and no forced maps.
 constexpr uint8_t kFirstSupersededEpochFormatVersion = 5;
 // One varint holds the state of a node in these low bits, and its impairment above them.
 constexpr int kNodeStateBitCount = 2;
@@ -135,9 +135,23 @@ NodeSet ReadNodeSet(ByteReader& reader) {
   return nodes;
 }
 
+void AppendStamps(std::string& output, const std::vector<MapStamp>& stamps) {
+  AppendVarint(output, stamps.size());
+  for (const MapStamp stamp : stamps) AppendFixed(output, stamp);
+}
+
+std::vector<MapStamp> ReadStamps(ByteReader& reader, MapVersion max_version) {
+  std::vector<MapStamp> stamps;
+  for (size_t count = reader.ReadVarint(); count > 0 && reader.IsValid(); --count) {
+    const auto stamp = reader.ReadFixed<MapStamp>();
+    if (stamp.version > max_version || (!stamps.empty() && stamp <= stamps.back())) reader.Fail();
+    stamps.push_back(stamp);
+  }
+  return stamps;
+}
+
 void AppendLineage(std::string& output, const MapLineage& lineage) {
-  AppendVarint(output, lineage.ancestors.size());
-  for (const MapStamp stamp : lineage.ancestors) AppendFixed(output, stamp);
+  AppendStamps(output, lineage.ancestors);
   AppendVarint(output, lineage.quorum_sets.size());
   for (const QuorumSet& set : lineage.quorum_sets) {
     AppendNodeSet(output, set.nodes);
@@ -146,17 +160,10 @@ void AppendLineage(std::string& output, const MapLineage& lineage) {
 }
 
 MapLineage ReadLineage(ByteReader& reader, MapVersion version) {
-  MapLineage lineage;
-  auto& [ancestors, quorum_sets, superseded_epochs] = lineage;
-  for (size_t count = reader.ReadVarint(); count > 0 && reader.IsValid(); --count) {
-    const auto stamp = reader.ReadFixed<MapStamp>();
-    if (stamp.version >= version || (!ancestors.empty() && stamp <= ancestors.back())) {
-      reader.Fail();
-    }
-    ancestors.push_back(stamp);
-  }
+  MapLineage lineage{.ancestors = ReadStamps(reader, version - 1)};
   for (size_t count = reader.ReadVarint(kMaxNodeCount); count > 0 && reader.IsValid(); --count) {
-    quorum_sets.push_back({.nodes = ReadNodeSet(reader), .restarted_nodes = ReadNodeSet(reader)});
+    lineage.quorum_sets.push_back(
+        {.nodes = ReadNodeSet(reader), .restarted_nodes = ReadNodeSet(reader)});
   }
   return lineage;
 }
@@ -256,6 +263,9 @@ absl::StatusOr<MapDelta> DecodeMapDelta(std::string_view bytes) {
   changes.lineage.superseded_epochs = format_version >= kFirstSupersededEpochFormatVersion
                                           ? ReadEpochRanges(reader, changes.version)
                                           : std::vector<EpochRange>{{0, changes.version}};
+  if (format_version >= kFirstSupersededEpochFormatVersion) {
+    changes.lineage.forced_maps = ReadStamps(reader, changes.version);
+  }
   delta.removed_nodes = ReadNodeIds<std::vector<NodeId>>(reader, kMaxNodeCount);
   for (const NodeId node : ReadNodeIds<std::vector<NodeId>>(reader, kMaxNodeCount)) {
     changes.nodes[node] = ReadNodeInfo(reader, changes.version);
@@ -317,6 +327,7 @@ std::string EncodeMapDelta(const SlotMap& base, const SlotMap& next) {
   if (next.catalog != base.catalog) AppendField(output, next.catalog.recovery);
   AppendLineage(output, next.lineage);
   AppendEpochRanges(output, next.lineage.superseded_epochs);
+  AppendStamps(output, next.lineage.forced_maps);
   AppendNodeChanges(output, base, next);
   AppendRangeChanges(output, base, next);
   AppendFixed(output, ComputeChecksum(output));

@@ -5,11 +5,13 @@ import json
 import shutil
 import time
 
+import psutil
 import pytest
 import redis
 import redis.crc
 
-from harness.programs import TIMEOUT_SECONDS, wait_until
+from harness.cluster import has_exited
+from harness.programs import TIMEOUT_SECONDS, finish_process, wait_until
 
 GAP_SECONDS = 6
 SLOT_COUNT = 16384
@@ -253,3 +255,51 @@ def test_stale_nodes_do_not_roll_a_slot_back(partitionable_experiment, tmp_path)
     cluster.seed = cluster.get_address(leader)
     cluster.run_cli("get", key, "--timeout", 3, expected_status=1)
     assert not is_map_confirmed(experiment, leader)
+
+
+def empty_etcd(cluster, etcd_process):
+    """Replaces the only member of etcd by an empty one, and returns its process."""
+    command = etcd_process.cmdline()
+    etcd_process.kill()
+    wait_until(lambda: has_exited(etcd_process))
+    shutil.rmtree(cluster.get_local_status()["etcd"][0]["data_directory"])
+    return psutil.Process(
+        cluster.programs.start_process(*command, "--logger=zap", "--log-level=error").pid)
+
+
+def test_node_that_a_forced_restore_has_skipped_does_not_reinstate_its_history(cluster):
+    cluster.create(cores=1, disk="256MiB")
+    cluster.run_cli("put", "key", "old")
+    cluster.run_cli("cluster", "verify")
+    node, etcd = cluster.get_processes(2, 3)
+    node_command = node.cmdline()
+    cluster.kill_processes(0, 1)
+    cluster.seed = cluster.get_address(2)
+    cluster.run_local("add-node")
+    wait_until(lambda: [node["state"] for node in cluster.get_cluster_status()["nodes"]]
+               == ["down", "down", "up", "up"])
+    cluster.run_cli("cluster", "force-recover", "--accept-data-loss", "--stopped-nodes", "0,1")
+    wait_until(lambda: cluster.get_cluster_status()["slots"]["degraded"] == SLOT_COUNT)
+    # This raises the map version of the history above that of the forced restore below.
+    etcd = empty_etcd(cluster, etcd)
+    wait_until(lambda: cluster.get_cluster_status()["metadata"] == "stale")
+    cluster.run_cli("cluster", "restore-metadata")
+    cluster.run_cli("put", "key", "discarded", "--timeout", TIMEOUT_SECONDS)
+
+    cluster.kill_processes(2, 3)
+    empty_etcd(cluster, etcd)
+    for node in (0, 1):
+        cluster.run_local("start-node", "--node", node)
+    cluster.seed = cluster.get_address(0)
+    cluster.run_cli("cluster", "restore-metadata", "--force")
+    wait_until(lambda: all(is_registered(cluster, node) for node in (0, 1)))
+    cluster.run_cli("cluster", "force-recover", "--accept-data-loss", "--stopped-nodes", "0,1,2")
+    cluster.run_cli("put", "key", "new", "--timeout", TIMEOUT_SECONDS)
+
+    result = finish_process(cluster.start_server(2, node_command), expected_status=1,
+                            timeout_seconds=TIMEOUT_SECONDS)
+    assert "a forced restore or recovery has separated" in result.stderr
+    shutil.rmtree(cluster.get_data_directory(2))
+    cluster.run_local("start-node", "--node", 2)
+    cluster.run_cli("cluster", "wait-healthy", "--timeout", TIMEOUT_SECONDS)
+    assert cluster.run_cli("get", "key").stdout == b"new"

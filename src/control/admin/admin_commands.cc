@@ -342,6 +342,7 @@ bool ReplaceLostQuorum(SlotMap& map) {
   }
   if (!map.initial_nodes.empty() || HasQuorum(map, running_nodes)) return false;
   map.version += kRestoreVersionGap;
+  map.lineage.forced_maps.push_back(GetStamp(map));
   OverrideQuorum(map, running_nodes);
   return true;
 }
@@ -350,8 +351,10 @@ absl::StatusOr<json> RecoverSlots(const json& request, SlotMap& map) {
   const absl::StatusOr<std::vector<NodeList>> holders_by_slot = GetHolders(request, map);
   SLOTKV_RETURN_IF_ERROR(holders_by_slot.status());
   const bool accepts_empty = request.value("accept_empty", json()) == true;
-  SlotMap next = map;
-  const bool replaces_quorum = ReplaceLostQuorum(next);
+  // The new epochs have the version of `base`, so they reuse none that a lost map had.
+  SlotMap base = map;
+  const bool replaces_quorum = ReplaceLostQuorum(base);
+  SlotMap next = base;
   next.catalog.recovery = std::max(next.catalog.recovery, protocol::CatalogRecovery::kIfLost);
   EvacuateLostNodes(next);
   SplitRangesByHolders(next, *holders_by_slot);
@@ -367,7 +370,7 @@ absl::StatusOr<json> RecoverSlots(const json& request, SlotMap& map) {
     const std::optional<SlotAssignment> recovered =
         !replaces_quorum && IsRecoveryInProgress(map, assignment, holders)
             ? assignment
-            : ForceRecovery(map, assignment,
+            : ForceRecovery(base, assignment,
                             ListSources(map, map.GetAssignment(range.first), assignment, holders));
     if (!recovered) {
       return absl::FailedPreconditionError(fmt::format(

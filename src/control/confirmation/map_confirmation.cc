@@ -44,9 +44,20 @@ bool CoversEpochs(const SlotMap& map, const SlotMap& other) {
   return is_covered;
 }
 
+bool AreHistoriesIrreconcilable(const SlotMap& left, const SlotMap& right) {
+  const auto has_skipped_forced_map = [](const SlotMap& map, const SlotMap& other) {
+    return std::ranges::any_of(other.lineage.forced_maps, [&](MapStamp stamp) {
+      return stamp.version <= GetConfirmedAncestor(map).version &&
+             !std::ranges::binary_search(map.lineage.forced_maps, stamp);
+    });
+  };
+  return has_skipped_forced_map(left, right) || has_skipped_forced_map(right, left);
+}
+
 bool ExtendsMap(const SlotMap& map, const SlotMap& stored_map) {
   if (IsInLineage(map, GetStamp(stored_map))) return true;
   if (SLOTKV_PLANTED_BUG("store_forked_map")) return true;
+  if (AreHistoriesIrreconcilable(map, stored_map)) return false;
   // Confirmed maps form one branch, so those up to this version are ancestors of `map`.
   if (stored_map.version > GetConfirmedAncestor(map).version) return false;
   // A map of an earlier format took effect without a quorum.
@@ -115,7 +126,11 @@ void MapConfirmation::UpdateQuorumSets(SlotMap& next, const NodeSet& reachable_n
 }
 
 void MapConfirmation::LinkMap(SlotMap& next) const {
-  auto& [ancestors, quorum_sets, superseded_epochs] = next.lineage;
+  auto& [ancestors, quorum_sets, superseded_epochs, forced_maps] = next.lineage;
+  // The commit ID was not drawn yet when the command listed this map.
+  if (!forced_maps.empty() && forced_maps.back().version == next.version) {
+    forced_maps.back() = GetStamp(next);
+  }
   ancestors.push_back(GetStamp(*latest_map_));
   std::erase_if(ancestors, [&](MapStamp stamp) {
     return stamp.version <= confirmed_stamp_.version && stamp != confirmed_stamp_;

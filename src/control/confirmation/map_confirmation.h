@@ -47,6 +47,10 @@ bool IsInLineage(const protocol::SlotMap& map, protocol::MapStamp stamp);
 // Returns whether no slot has a lower active or pending epoch in `map` than in `other`.
 bool CoversEpochs(const protocol::SlotMap& map, const protocol::SlotMap& other);
 
+// Returns whether one history has passed the version of a forced map of the other without
+// including that map. Their versions then do not show which of them the operator has discarded.
+bool AreHistoriesIrreconcilable(const protocol::SlotMap& left, const protocol::SlotMap& right);
+
 // Returns whether `map` descends from every ancestor of `stored_map` that can ever be confirmed,
 // including `stored_map` itself.
 bool ExtendsMap(const protocol::SlotMap& map, const protocol::SlotMap& stored_map);

@@ -121,6 +121,13 @@ std::vector<MapStamp> MergeAncestors(const SlotMap& trunk, const SlotMap& branch
   return {ancestors.begin(), ancestors.end()};
 }
 
+std::vector<MapStamp> MergeForcedMaps(const SlotMap& trunk, const SlotMap& branch) {
+  std::vector<MapStamp> stamps;
+  std::ranges::set_union(trunk.lineage.forced_maps, branch.lineage.forced_maps,
+                         std::back_inserter(stamps));
+  return stamps;
+}
+
 }  // namespace
 
 bool CoversMap(const SlotMap& map, const SlotMap& other) {
@@ -143,7 +150,9 @@ SlotMap MergeMaps(const SlotMap& left, const SlotMap& right, uint64_t commit_id)
   merged.commit_id = commit_id;
   if (may_have_taken_effect) MergeSlots(trunk, branch, merged);
   MergeNodes(branch, may_have_taken_effect, merged);
-  merged.lineage = {.ancestors = MergeAncestors(trunk, branch)};
+  merged.lineage = {.ancestors = MergeAncestors(trunk, branch),
+                    .forced_maps = may_have_taken_effect ? MergeForcedMaps(trunk, branch)
+                                                         : trunk.lineage.forced_maps};
   if (may_have_taken_effect) AddQuorumSets(branch, merged);
   AddQuorumSets(trunk, merged);
   if (may_have_taken_effect) InheritSupersededEpochs(branch, merged);

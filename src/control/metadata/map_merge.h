@@ -10,6 +10,7 @@ bool CoversMap(const protocol::SlotMap& map, const protocol::SlotMap& other);
 
 // Returns a map that covers both arguments: one of them, or a new one with `commit_id`. It is a
 // safe successor of either, whichever has taken effect, and needs the quorums of both.
+// Requires: not AreHistoriesIrreconcilable().
 protocol::SlotMap MergeMaps(const protocol::SlotMap& left, const protocol::SlotMap& right,
                             uint64_t commit_id);
 

@@ -191,6 +191,15 @@ absl::Status MetadataClient::HandleStoredMap(const MapPointer& known_map, Stored
     if (!is_polling_ || !known_map->initial_nodes.empty()) on_fatal_error_(status);
   } else if (!status.ok()) {
     on_fatal_error_(status);
+  } else if (stored.map && known_map && AreHistoriesIrreconcilable(*stored.map, *known_map)) {
+    SLOTKV_PROBE("control.irreconcilable_history_refused");
+    status = absl::FailedPreconditionError(fmt::format(
+        "a forced restore or recovery has separated slot map {} in slot_maps from slot map {} in "
+        "etcd; empty the data directory to join the history in etcd, or stop that history's nodes "
+        "and delete the keys under /{}/ to discard it",
+        known_map->version, stored.map->version, cluster_name_));
+    SetState(MetadataState::kForeign, status);
+    if (!is_polling_) on_fatal_error_(status);
   } else if (!stored.map || !stored.fence.contributors.empty() ||
              (known_map && stored.deltas.empty() && !stored.omitted_ancestor &&
               !ExtendsMap(*stored.map, *known_map))) {
@@ -339,9 +348,9 @@ void MetadataClient::RestoreMetadata(bool is_forced, RestoreCallback on_done) {
                         on_done = std::move(on_done)](absl::StatusOr<StoredMap> stored) mutable {
     if (!stored.ok()) return on_done(stored.status());
     if (state_ == MetadataState::kForeign) {
-      return on_done(absl::FailedPreconditionError(
-          fmt::format("etcd holds another cluster; stop its nodes, and delete the keys under /{}/",
-                      cluster_name_)));
+      return on_done(absl::FailedPreconditionError(fmt::format(
+          "etcd holds another cluster or history; stop its nodes, and delete the keys under /{}/",
+          cluster_name_)));
     }
     if (stored->fence.contributors.empty()) {
       if (state_ == MetadataState::kAvailable) return on_done(stored->fence.contributors);
@@ -371,6 +380,7 @@ void MetadataClient::RestoreMetadata(bool is_forced, RestoreCallback on_done) {
       }
       map.catalog.ConfirmBatch(map.version);  // Only the missing nodes may know that it was.
     }
+    if (!has_quorum || !nodes.empty()) map.lineage.forced_maps.push_back(GetStamp(map));
     if (nodes.empty()) return CommitRestoredMap(*stored, map, std::move(on_done));
     AwaitContributions(*std::move(stored), std::move(map), std::move(on_done));
   });

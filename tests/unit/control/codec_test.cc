@@ -16,6 +16,7 @@ SlotMap ChangeRandomly(const SlotMap& base, simulation::Random& random) {
   next.commit_id = random.DrawBits();
   next.lineage.ancestors.push_back(GetStamp(base));
   next.lineage.quorum_sets = {{~protocol::NodeSet(next.commit_id), next.version}, {}};
+  if (random.DrawBelow(4) == 0) next.lineage.forced_maps.push_back(GetStamp(next));
   next.nodes.erase(random.DrawBelow(8));
   AddNode(next, random.DrawBelow(8), 1 + random.DrawBelow(3));
   next.ranges.clear();
@@ -93,6 +94,7 @@ TEST(SlotMapCodecTest, LargestMapFitsOneEtcdRequest) {
 TEST(MessageCodecTest, DecodesWhatItEncodesAndRejectsTruncation) {
   const Message messages[] = {
       Heartbeat{Instant(Duration(-5)), 8, 9, 4, Instant(Duration(7)), HeartbeatKind::kReply, true},
+      Heartbeat{.continuity_start_time = Instant(Duration(6))},
       MapRequest{{12, 34}},
       MapAck{{4095, 7}, {12, 34}, {11, 56}, true},
       ConfirmationNotice{{12, 34}},

@@ -687,6 +687,102 @@ TEST(EtcdRollbackTest, ForcedRestoreConfirmsTheMapOfAMajority) {
   EXPECT_TRUE(cluster.WaitForReconfiguration());
 }
 
+// Nodes 3 to 6 continue with two restores of an empty etcd. Nodes 0 to 2, which have missed those,
+// then discard that history by force, at a lower map version.
+class DiscardedHistoryTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    cluster_.allows_forks = true;
+    for (const NodeId node : {0, 1, 2}) cluster_.KillNode(node);
+    cluster_.world.RunFor(5s);
+    for (int count = 0; count < 2; ++count) ForceRestore(3);
+    cluster_.TakeBackupNow();
+  }
+
+  void ForceRestore(NodeId node) {
+    cluster_.etcd.SetContents({});
+    cluster_.world.RunFor(3s);
+    ASSERT_EQ(
+        cluster_.ExecuteAdmin(node, {{"command", "restore-metadata"}, {"force", true}}).status(),
+        absl::OkStatus());
+    cluster_.world.RunFor(5s);
+  }
+
+  void DiscardHistory() {
+    cluster_.etcd.SetContents({});
+    for (const NodeId node : {0, 1, 2}) cluster_.StartNode(node);
+    ForceRestore(0);
+    ASSERT_LT(cluster_.ReadMap().version, cluster_.old_map.version);
+  }
+
+  std::string GetMetadataState(NodeId node) {
+    return cluster_.GetProcess(node).agent->GetStatus().at("metadata");
+  }
+
+  const NodeList discarded_nodes_ = {3, 4, 5, 6};
+  BackupCluster cluster_{7};
+};
+
+TEST_F(DiscardedHistoryTest, RestartedNodeIsRefusedUntilItsDiskIsEmpty) {
+  for (const NodeId node : discarded_nodes_) cluster_.KillNode(node);
+  DiscardHistory();
+  cluster_.StartNode(3);
+  cluster_.world.RunFor(3s);
+  EXPECT_THAT(cluster_.GetProcess(3).fatal_error.ToString(), testing::HasSubstr("has separated"));
+  EXPECT_EQ(GetMetadataState(0), "available");
+
+  cluster_.KillNode(3);
+  cluster_.GetMachine(3).GetDisk().Wipe();
+  cluster_.StartNode(3);
+  EXPECT_TRUE(cluster_.WaitForMap([](const SlotMap& map) { return map.IsUp(3); }, 5s));
+}
+
+TEST_F(DiscardedHistoryTest, NodeThatWasCutOffSpreadsNoMap) {
+  cluster_.CutOff(discarded_nodes_);
+  DiscardHistory();
+  cluster_.etcd.HealAll();
+  cluster_.world.GetNetwork().HealAll();
+  cluster_.world.RunFor(15s);
+  EXPECT_EQ(GetMetadataState(3), "foreign");
+  EXPECT_EQ(GetMetadataState(0), "available");
+  EXPECT_LT(cluster_.GetProcess(0).map->version, cluster_.old_map.version);
+}
+
+TEST_F(DiscardedHistoryTest, BackupOfItsEtcdIsRefusedAndCanBeDeleted) {
+  for (const NodeId node : discarded_nodes_) cluster_.KillNode(node);
+  DiscardHistory();
+  const SlotMap map = cluster_.ReadMap();
+  cluster_.etcd.SetContents(cluster_.backup);
+  cluster_.world.RunFor(3s);
+  EXPECT_EQ(GetMetadataState(0), "foreign");
+  EXPECT_EQ(cluster_.GetProcess(0).fatal_error, absl::OkStatus());
+  ForceRestore(0);
+  EXPECT_EQ(cluster_.ReadMap().lineage.forced_maps.front(), map.lineage.forced_maps.front());
+}
+
+TEST_F(DiscardedHistoryTest, SkippedNodesRejoinIfTheyHaveForcedNothing) {
+  for (const NodeId node : {0, 1, 2}) cluster_.StartNode(node);
+  EXPECT_TRUE(cluster_.WaitUntilSettled());
+}
+
+// A log that ends in a reused epoch would pass for a prefix of the new leader's.
+TEST(EtcdRollbackTest, ForcedRecoveryReusesNoEpochOfTheLostMaps) {
+  BackupCluster cluster(5);
+  cluster.allows_forks = true;
+  cluster.KillAfterPartition({2, 3, 4}, HiddenSide::kHasQuorum);
+  cluster.ExpectNoForkAfterRestore({});
+  cluster.BlockActivations(true);
+  ASSERT_EQ(cluster.ForceRecovery(0, {2, 3, 4}), absl::OkStatus());
+  size_t recovered_range_count = 0;
+  for (const auto& [first, last, assignment] : cluster.ReadMap().ranges) {
+    if (!assignment.IsRecoveryForced()) continue;
+    ++recovered_range_count;
+    EXPECT_GT(assignment.recovery_epoch, kRestoreVersionGap);
+    EXPECT_GT(assignment.pending.value().epoch, kRestoreVersionGap);
+  }
+  EXPECT_GT(recovered_range_count, 0);
+}
+
 // Node 0 has missed a failover, and is the first to find etcd empty.
 class StaleSeedTest : public testing::Test {
  protected:
