@@ -17,6 +17,12 @@ constexpr size_t kMaxControlOperationCount = 8;
 constexpr Duration kFlushDelay = 2ms;
 constexpr size_t kMaxRetainedArgumentCount = 1024;
 
+bool HasActivatedSlot(const protocol::SlotMap& map) {
+  return std::ranges::any_of(map.ranges, [](const protocol::SlotRange& range) {
+    return range.assignment.active.epoch != 0;
+  });
+}
+
 }  // namespace
 
 Core::Core(NodeState& node, io::EventLoop& loop)
@@ -78,8 +84,12 @@ void Core::SetAccessPolicy(const server::ClientAccessPolicy& policy) {
 void Core::SetMap(std::shared_ptr<const protocol::SlotMap> map) {
   const std::shared_ptr<const SlotSet> old_slots =
       node_.ForwardsCommands() ? nullptr : GetLedSlots();
-  map_ = std::move(map);
   map_time_ = loop_.GetTime();
+  if (map_->version == 0) {
+    first_map_time_ = map_time_;
+    if (HasActivatedSlot(*map)) slot_loss_time_ = map_time_;  // An earlier process may have led it.
+  }
+  map_ = std::move(map);
   led_slots_ = nullptr;
   if (old_slots != nullptr && *old_slots != *GetLedSlots()) {
     ++led_slots_version_;
@@ -95,6 +105,12 @@ void Core::SetMap(std::shared_ptr<const protocol::SlotMap> map) {
 const std::shared_ptr<const SlotSet>& Core::GetLedSlots() {
   if (led_slots_ == nullptr) led_slots_ = ListLedSlots(*map_, node_.options.node);
   return led_slots_;
+}
+
+std::optional<SlotSet> Core::FindFormerSlots(Instant min_time) const {
+  if (node_.ForwardsCommands() || slot_loss_time_ <= min_time) return std::nullopt;
+  // The former slots of earlier processes are unknown.
+  return first_map_time_ > min_time ? ~SlotSet() : former_slots_;
 }
 
 bool Core::IsIsolated() {

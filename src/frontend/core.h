@@ -3,6 +3,7 @@
 #include <atomic>
 #include <deque>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "frontend/auth/access_control.h"
@@ -77,11 +78,9 @@ class alignas(kCacheLineBytes) Core {
   const std::shared_ptr<const SlotSet>& GetLedSlots();  // Of the current map.
   // Counts the changes of GetLedSlots(), equally on all cores. Requires: RespTopology::kLeaders.
   uint64_t GetLedSlotsVersion() const { return led_slots_version_; }
-  // Returns a superset of the slots that this process has ceased to lead after `min_time`, or null
-  // if there are none. Requires: RespTopology::kLeaders.
-  const SlotSet* FindFormerSlots(Instant min_time) const {
-    return slot_loss_time_ > min_time ? &former_slots_ : nullptr;
-  }
+  // Returns a superset of the slots that this process, or an earlier one at its address, has ceased
+  // to lead after `min_time`, or nothing if there are none or the node forwards commands.
+  std::optional<SlotSet> FindFormerSlots(Instant min_time) const;
   // Returns whether the node leads slots by its map, but has had neither support nor a new map for
   // kHoldTimeout. It has then probably been replaced, and its map would mislead clients.
   bool IsIsolated();
@@ -134,6 +133,7 @@ class alignas(kCacheLineBytes) Core {
   std::atomic<size_t> peer_connection_count_{0};  // These do not count as clients.
   std::shared_ptr<const protocol::SlotMap> map_;
   Instant map_time_;
+  Instant first_map_time_;
   std::shared_ptr<const SlotSet> led_slots_;  // Built on demand.
   uint64_t led_slots_version_ = 0;
   SlotSet former_slots_;

@@ -1,12 +1,13 @@
 """The order of commands, and scans, with resp_topology = "leaders" while a slot moves."""
 
+import shutil
 import socket
-import time
 
 import pytest
 import redis.crc
 
 from harness.known_bugs import expect_known_bug, mark_known_bug
+from harness.programs import wait_until
 from harness.wire import encode_command
 
 
@@ -66,18 +67,18 @@ def test_client_with_an_old_map_misses_no_key_of_a_new_node(cluster, key):
     assert set(client.scan_iter(count=100)) == keys
 
 
-@pytest.mark.parametrize("restarts", [
-    False, pytest.param(True, marks=mark_known_bug(
-        "a restart forgets the former slots, unless the new process loses one", strict=False))])
-def test_scans_of_one_node_after_another_miss_no_moved_slot(cluster, key, restarts):
+@pytest.mark.parametrize("restart", ["none", "same_disk", "empty_disk"])
+def test_scans_of_one_node_after_another_miss_no_moved_slot(cluster, key, restart):
     assert cluster.connect_to_node(1).set(key, "value")
     keys = [name for node in (0, 2) for name in cluster.connect_to_node(node).scan_iter()]
     move_key_to_first_node(cluster, key)
-    if restarts:
+    if restart != "none":
         cluster.kill_processes(1)
-        time.sleep(3)  # After the failover, the new process starts without slots.
+        # After the failover, the new process starts without slots, and so loses none.
+        wait_until(lambda: cluster.get_cluster_status()["nodes"][1]["leaders"] == 0)
+        if restart == "empty_disk":
+            shutil.rmtree(cluster.get_data_directory(1))
         cluster.run_local("start")
         cluster.wait_until_settled()
     keys += cluster.connect_to_node(1).scan_iter()
-    with expect_known_bug():
-        assert keys == [key]
+    assert keys == [key]

@@ -22,8 +22,21 @@ new process accepted it, and 737 of 6,000 keys were missed. A process of under a
 
 **Cost.** For that time, scans of all nodes return the moved keys twice, or all keys once per such process, and each page takes a hop.
 
-**Still open.** The former slots are only in memory. A slot is missed if its old leader also restarts before its scan begins, or the client's map is over an hour
-older than its connection. After a restart, an old cursor passes with a probability of 1 in 32,768.
+**Third fix.** The former slots are only in memory, so a slot was still missed if its old leader restarted before its scan began. A process now counts as having lost
+every slot when its first map has an activated one, and so scans the whole cluster for an hour. That also covers an empty disk, and a new node at the address of a removed one. The
+initial nodes of a cluster are exempt, since no slot is activated before its voters have a map.
 
-**Tests.** `test_cursor_fails_or_continues_once_the_slots_of_its_node_have_changed`, `test_scans_of_one_node_after_another_miss_no_moved_slot` and
-`test_client_with_an_old_map_misses_no_key_of_a_new_node`. The second is expected to fail with a restart.
+| Rejected | Defect |
+|---|---|
+| A file with the former slots | It needs a sync before each move, and an empty or old disk needs the rule above anyway. |
+| An error for `SCAN 0` after a restart | The node cannot tell when the scans that preceded a move have ended, so it would refuse all scans for the hour. |
+
+**Its cost.** For an hour after a rolling restart, a scan of all nodes returns each key once per node.
+
+**Still open.** A slot is missed if it moved over an hour before the client connects to its old leader, and the client had scanned the new leader before the move or does not know it.
+The old leader receives the same `SCAN 0` from a client that has just begun, so without a limit it would have to scan every slot that it has ever led, for good. After one rolling
+restart, every scan of 200 nodes would then read the cluster 200 times. The default topology has that guarantee with one scan. After the hour, an old cursor passes with a probability of 1 in 32,768.
+
+**Tests.** `test_cursor_fails_or_continues_once_the_slots_of_its_node_have_changed`, `test_scans_of_one_node_after_another_miss_no_moved_slot`,
+`test_client_with_an_old_map_misses_no_key_of_a_new_node` and `ScanTest.ProcessThatJoinsAServingClusterCoversAllSlotsForAnHourAfterItsFirstMap`.
+`ScanTest.RedirectsOrSkipsTheSlotOfAnotherLeader` expects the limit of an hour.

@@ -93,16 +93,15 @@ void ExecuteScan(CommandCall& call) {
   if (!request.ok()) return call.reply.AddError("ERR " + std::string(request.status().message()));
   // A slot may have moved to a node that the client has already scanned, or does not know.
   const Instant min_time = connection.GetClient().connect_time - kMaxClientMapAge;
-  const SlotSet* const former_slots = core.FindFormerSlots(min_time);
-  // A forwarded cursor has no tag, so it may be from an earlier process with any former slots.
-  if (former_slots != nullptr && core.GetNode().start_time <= min_time) {
+  const std::optional<SlotSet> former_slots = core.FindFormerSlots(min_time);
+  if (former_slots) {
     const SlotSet slots = *former_slots | *core.GetLedSlots();
     size_t slot = request->slot;
     while (slot < kSlotCount && !slots[slot]) ++slot;
     if (slot == kSlotCount) return BeginReply(call.reply, 0, 0);
     if (slot != request->slot) cursor = request->slot = slot;
   }
-  if (former_slots != nullptr || core.GetNode().ForwardsCommands()) {
+  if (former_slots || core.GetNode().ForwardsCommands()) {
     const std::string cursor_text = std::to_string(cursor);
     const std::string count_text = std::to_string(options.count);
     const std::array<std::string_view, 5> arguments = {cursor_text, "count", count_text, "match",
@@ -110,7 +109,7 @@ void ExecuteScan(CommandCall& call) {
     return call.session.StartQuery(OperationType::kClusterScan, request->slot,
                                    Arguments(arguments).first(options.pattern ? 5 : 3));
   }
-  // The old leader of a slot that has moved may have restarted, and forgotten it.
+  // A slot that has arrived may be behind the cursor.
   const uint64_t tag = core.GetScanPath().GetOrderId() + core.GetLedSlotsVersion();
   if (cursor != 0 && !CursorTable::HasTag(cursor, tag)) {
     return call.reply.AddError(

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "protocol/slot_hash.h"
+#include "protocol/slot_map_codec.h"
 #include "storage/format/record.h"
 
 namespace slotkv::frontend {
@@ -223,6 +224,10 @@ FakeNode::FakeNode(io::EventLoop& control_loop, std::span<io::EventLoop* const> 
                                                  /*stored_cluster_id=*/"",
                                                  std::move(request_channels)})
                   .value();
+  // The node is one of the cluster's initial nodes, whose first map has no activated slot.
+  auto first_map = std::make_shared<protocol::SlotMap>(protocol::CreateEmptyMap());
+  first_map->version = 1;
+  frontend_->PublishMap(std::move(first_map));
 }
 
 FakeNode::~FakeNode() = default;

@@ -129,6 +129,17 @@ TEST_F(ScanTest, OldProcessCoversOnlyItsPresentAndFormerSlots) {
   EXPECT_THAT(Connect().Execute({"SCAN", std::to_string(slot_)}), testing::HasSubstr("{b}0"));
 }
 
+TEST_F(ScanTest, ProcessThatJoinsAServingClusterCoversAllSlotsForAnHourAfterItsFirstMap) {
+  GetNode().PublishMap(0, slot_);  // It has no map yet.
+  world_.RunFor(61min);
+  GetNode().PublishMap(6, slot_);
+  AddKeys(1);  // The node serves the slot, which its map gives to the peer.
+  world_.RunFor(59min);
+  EXPECT_THAT(Connect().Execute({"SCAN", std::to_string(slot_)}), HasSubstr("{b}0"));
+  world_.RunFor(2min);
+  EXPECT_EQ(Connect().Execute({"SCAN", "0"}), "*2\r\n$1\r\n0\r\n*0\r\n");
+}
+
 TEST_F(ScanTest, FailsIfASlotOfItsMapHasAnotherLeader) {
   AddKeys(1);
   GetNode().SetRoute(kTag, RouteKind::kRedirect);
