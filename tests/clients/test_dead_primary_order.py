@@ -52,22 +52,50 @@ def test_ioredis_has_a_primary_to_scan(cluster, name):
         assert primary_count == 1
 
 
-@pytest.mark.parametrize("seed_count", [
-    pytest.param(1, marks=mark_known_bug("the client knows only the two nodes that have left")),
-    3,
-])
-def test_ioredis_survives_the_removal_of_its_primary_and_its_replica(cluster, seed_count):
+@mark_known_bug("the client sends nothing after its connection has closed")
+@pytest.mark.parametrize("name", ["ioredis5", "ioredis6"])
+def test_ioredis_has_a_primary_to_scan_before_its_next_command(cluster, name):
+    process, _ = start_client_and_kill_its_primary(cluster, name)
+    primary_count = int(process.communicate(timeout=TIMEOUT_SECONDS)[0])
+    with expect_known_bug():
+        assert primary_count == 1
+
+
+def create_five_nodes(cluster):
+    """Returns the primary and its replicas. The last of them is the seed of the commands."""
     cluster.create(nodes=5, cores=1)
     cluster.wait_until_settled()
     [(_, _, *members)] = cluster.connect_to_node().execute_command("CLUSTER", "SLOTS")
     nodes = [member[1] - cluster.base_port for member in members]
     cluster.seed = cluster.get_address(nodes[2])
+    return nodes
+
+
+def drain_and_kill_node(cluster, node):
+    cluster.run_cli("cluster", "drain", "--node", node)
+    cluster.wait_until_settled()
+    cluster.kill_processes(node)
+    wait_until(lambda: cluster.get_cluster_status()["nodes"][node]["state"] == "down")
+
+
+def test_idle_ioredis_6_with_one_seed_survives_the_removal_of_two_nodes(cluster):
+    nodes = create_five_nodes(cluster)
+    process = start_client(cluster, "ioredis6", nodes[:1])
+    for node in nodes[:2]:
+        drain_and_kill_node(cluster, node)
+    assert fetch_report(process) == EMPTY_REPORT
+    finish_process(process)
+
+
+@pytest.mark.parametrize("seed_count", [
+    pytest.param(1, marks=mark_known_bug("the client knows only the two nodes that have left")),
+    3,
+])
+def test_ioredis_survives_the_removal_of_its_primary_and_its_replica(cluster, seed_count):
+    nodes = create_five_nodes(cluster)
     process = start_client(cluster, "ioredis5", nodes[:seed_count])
     for node in nodes[:2]:
         assert fetch_report(process) == EMPTY_REPORT
-        cluster.run_cli("cluster", "drain", "--node", node)
-        cluster.wait_until_settled()
-        cluster.kill_processes(node)
-        wait_until(lambda: cluster.get_cluster_status()["nodes"][node]["state"] == "down")
+        drain_and_kill_node(cluster, node)
     with expect_known_bug(match="the client is stuck"):
         assert fetch_report(process, 5 if seed_count == 1 else TIMEOUT_SECONDS) == EMPTY_REPORT

@@ -50,6 +50,14 @@ def test_client_that_selects_random_nodes_is_shown_one_replica(shared_cluster, c
     assert client.execute_command("CLUSTER", "SLOTS") == [shard[:-1]]
 
 
+@pytest.mark.parametrize("version, node_count", [
+    ("5.11.1", 2), ("6.1.9", 2), ("error-fetching-version", 2), ("6.2.0", 3), ("10.0.0", 3)])
+def test_ioredis_is_shown_two_replicas_from_version_6_2(shared_cluster, version, node_count):
+    client = shared_cluster.connect_to_node(client_name="ioredis-cluster(refresher)")
+    assert client.execute_command("CLIENT", "SETINFO", "LIB-VER", version)
+    assert len(client.execute_command("CLUSTER", "SLOTS")[0][2:]) == node_count
+
+
 @pytest.mark.smoke
 def test_largest_commands_are_forwarded(shared_cluster):
     [tag] = shared_cluster.list_keys_of_leader(1, 1, "large")

@@ -31,5 +31,9 @@ wrong sequence. An independent model tester of the fix showed the other case: wi
 apart. That took three nodes before. The fix stays, since it trades a wrong answer after one fault for an outage after two.
 `test_ioredis_survives_the_removal_of_its_primary_and_its_replica` is expected to fail with one seed.
 
+**Narrowed.** ioredis 6.2 never chooses a random node for a command of the primary, so it is shown two replicas again, by the version that it reports
+(`test_idle_ioredis_6_with_one_seed_survives_the_removal_of_two_nodes`). ioredis 5 draws from its primaries first, so [two other maps](ioredis-lists-no-primary.md#four-more-attempts) gave it three nodes and kept
+its order. One doubles every scan. The other names no valid primary, and sends commands without keys over another connection. Neither was kept.
+
 **Tests.** `test_commands_keep_their_order_without_the_primary` fails without the fix, for both clients. `test_pipelines_keep_their_order_while_slots_move`
 lost its mark, and passed 21 of 21 runs with seven copies on four processors. A busy glide client also kept its order through six stops and six kills.

@@ -1,6 +1,9 @@
 #include "frontend/resp/resp_session.h"
 
+#include <absl/strings/ascii.h>
 #include <fmt/core.h>
+
+#include <cstring>
 
 #include "base/instrumentation.h"
 #include "frontend/auth/authorizer.h"
@@ -40,11 +43,18 @@ bool ReadsFromReplicas(const ClientState& client) {
   return client.allows_follower_reads && !IsIoredisRefresher(client);
 }
 
+// Unlike earlier versions, ioredis 6.2 reloads its map when it has no primary.
+bool IsIoredisBefore62(const ClientState& client) {
+  const char* const version = client.library_version.c_str();
+  return IsIoredisRefresher(client) &&
+         (!absl::ascii_isdigit(*version) || strverscmp(version, "6.2") < 0);
+}
+
 // Commands keep their order only on one connection, so a client must have no choice of nodes.
 size_t GetMaxReplicaCount(const ClientState& client) {
   if (ReadsFromReplicas(client)) return 0;
   // Without a connection to the primary, these send each command to a random node of their map.
-  const bool selects_random_node = IsIoredisRefresher(client) ||
+  const bool selects_random_node = IsIoredisBefore62(client) ||
                                    client.library_name.starts_with("Glide") ||
                                    client.name == "glide_management_connection";
   return selects_random_node ? 1 : protocol::kReplicaCount - 1;
