@@ -1,5 +1,6 @@
 """A cluster client is idle when its primary dies, and so has no cause to reload its map."""
 
+import psutil
 import pytest
 
 from harness.known_bugs import expect_known_bug, mark_known_bug
@@ -56,6 +57,7 @@ def test_ioredis_has_a_primary_to_scan(cluster, name):
 @pytest.mark.parametrize("name", ["ioredis5", "ioredis6"])
 def test_ioredis_has_a_primary_to_scan_before_its_next_command(cluster, name):
     process, _ = start_client_and_kill_its_primary(cluster, name)
+    wait_until(lambda: not psutil.Process(process.pid).connections())
     primary_count = int(process.communicate(timeout=TIMEOUT_SECONDS)[0])
     with expect_known_bug():
         assert primary_count == 1
