@@ -61,3 +61,21 @@ def test_restores_of_a_key_with_the_highest_table_id_skip_to_different_ids(clust
     for target in cluster, other_cluster:
         target.run_cli("restore", tmp_path / "all.dump", "--merge")
     assert query_catalog(cluster).last_table_id != query_catalog(other_cluster).last_table_id
+
+
+def test_second_restore_of_a_key_with_the_highest_table_id_still_skips_ids(cluster, other_cluster,
+                                                                           tmp_path):
+    max_requested_id, max_gap = (2**41 - 1) // 4 * 3, 2**20
+    cluster.create(cores=1)
+    other_cluster.create(cores=1)
+    cluster.connect_to_node().set(encode_row_key(2**41 - 1, 0), "ordinary")
+    cluster.run_cli("dump", tmp_path / "first.dump")
+    cluster.run_cli("restore", tmp_path / "first.dump", "--merge")
+    with connect_native_client(cluster) as client:
+        saved_id = client.create_table("saved", "int8", 1).version
+    assert saved_id + max_gap < max_requested_id
+    cluster.run_cli("dump", tmp_path / "second.dump")
+    other_cluster.run_cli("restore", tmp_path / "second.dump")
+    assert query_catalog(other_cluster).last_table_id > saved_id
+    with connect_native_client(other_cluster) as client:
+        assert client.open_table("saved").version == saved_id

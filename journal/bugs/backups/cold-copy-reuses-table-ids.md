@@ -10,6 +10,9 @@
 
 **Another tester's reading** showed that the catalog's limit for requested IDs cancelled that gap. One ordinary key that resembles a row of a high ID suffices. The gap then ends below the limit (`test_restores_of_a_key_with_the_highest_table_id_skip_to_different_ids`).
 
+An independent model tester of that fix restored such a cluster twice. The tables of the first restore lay within one gap of the limit, and the second kept their IDs, so in a quarter of the attempts it skipped none. The first now leaves
+room for 4,096 gaps (`test_second_restore_of_a_key_with_the_highest_table_id_still_skips_ids`). Giving those tables new IDs would have changed their versions.
+
 **Rejected.** A larger gap makes a collision rarer, but the ranges in which a raw key counts as a row must span the gaps, and random 16-byte keys fall into them.
 
 **Cost.** Two histories that create `n` tables together collide with a probability of about `n` in a million. The range of recently forgotten IDs grows from 2^16 to 2^22, which a random key meets with a probability of 2^-42. The IDs last for about three million controller processes. An old handle whose ID is above the new ones times out instead of getting `TableDroppedError`.

@@ -150,13 +150,15 @@ class RestoreRun {
   // table. The IDs that follow the dump's may belong to a history that a rollback has discarded.
   protocol::TableId DrawMinLastTableId() const {
     if (input_.HasSelection()) return 0;
-    protocol::TableId table_id = input_.GetSource().GetDescription().last_row_table_id;
+    // An ordinary key can resemble a row of any ID. The catalog's limit must cancel neither this
+    // gap nor those of later restores, which keep the IDs that follow it.
+    const auto limit_id = [](protocol::TableId id) {
+      constexpr protocol::TableId kReservedIdCount = 4096 * protocol::kMaxTableIdGap;
+      return id > protocol::kMaxRequestedId ? protocol::kMaxRequestedId - kReservedIdCount : id;
+    };
+    protocol::TableId table_id = limit_id(input_.GetSource().GetDescription().last_row_table_id);
     for (const protocol::AddTables::Table& table : input_.GetTables()) {
-      table_id = std::max(table_id, table.preferred_id);
-    }
-    // An ordinary key can resemble a row of any ID. The catalog's limit must not cancel the gap.
-    if (table_id > protocol::kMaxRequestedId) {
-      table_id = protocol::kMaxRequestedId - protocol::kMaxTableIdGap;
+      table_id = std::max(table_id, limit_id(table.preferred_id));
     }
     return table_id == 0 ? 0 : table_id + client_.CreateWriteId().nonce % protocol::kMaxTableIdGap;
   }
