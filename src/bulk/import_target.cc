@@ -27,8 +27,9 @@ bool IsUnfinishedVersion(const protocol::TableRecord& table) {
 
 [[noreturn]] void ThrowUnrecordedRepetition() {
   ThrowError(
-      "an import of these IDs has finished under an earlier release, which recorded no contents, "
-      "so this may be its repetition. Pass --restart to write everything, also over newer writes");
+      "an import of these IDs, or of batches with this job name or first ID, has finished under an "
+      "earlier release, which recorded no contents, so this may be its repetition. Pass --restart "
+      "to write everything, also over newer writes");
 }
 
 }  // namespace

@@ -23,7 +23,7 @@ My first version also kept the record of a run that had sent nothing. A constant
 - After an interrupted import of batches, another input with the same sent rows needs `restart=True` or another `job=`, for as long as the record or its hash exists, also after a publication or a drop. The hash of a prefix matches every input of its job name, so those records are evicted last.
 - The filter takes up to 2 MiB of memory per node. It has no false match up to 262,143 hashes. The rate is 0.04% at a million, 2% at two million, and 28% at four million; `--restart` overrides it.
 - For a name that has lost a record, a run sends one more query, and batches are read up to 16 MiB before their job begins.
-- After an upgrade from 0.4.0, a recurring import of the same IDs into a live table needs `--restart` once, and batches of over 16 MiB even if they are unchanged.
+- After an upgrade from 0.4.0, a recurring import of the same IDs into a live table needs `--restart` once, and batches of over 16 MiB even if they are unchanged. An independent model tester of the upgrade found that this also refuses batches of new IDs with an earlier `job` or first ID, which is all that 0.4.0 recorded of batches. Absent rows may be deleted ones, so the refusal stays; its message and the manual wrongly named only the IDs.
 
 **What remains.** An import that finished under 0.4.0 counts as new again once a later import of its IDs has run, or 1,024 jobs have ended. One of an earlier release always does. Its contents are stored nowhere, so protecting it for longer would refuse every later import of those IDs, or of any IDs. `test_finished_import_is_recognized_after_a_later_one` is expected to fail.
 
