@@ -32,6 +32,9 @@ After 35 s of writes and one restart, on busy processors, increments took 38 and
 **A regression of the first version.** It carried any number of reads, and went on pausing them once they advanced. On saturated processors, under 32,000 updates/s, all streams of a full dump needed searches, which then
 ran half of the time and lost against the cleaner. That dump fell back from 9% to 0%, where it had crept to 20% in 55 s. With the two conditions above it reached 32%, and the increments took 41 and 45 s. Each is one run, under varying other load.
 
+**Another regression,** found by an independent model tester of the tools. `--max-rate` applied to every sweep until no read was carried, so the increment chased writers that were faster: 115 s, against 36 s on 0.4.0. It now applies to the
+first sweep alone, and a carried read is not limited (`RateLimitOfAnIncrementDoesNotApplyToTheWritesDuringASlowSearch`, 41 s of simulated time before and 15 s after).
+
 **Tried and dropped.** In the simulator, with logs that last under 1 s and searches that are delayed by 1 s, the fix took 43 s instead of 12 s: each call that searched expired other slots. Abandoning the searches when a newer cursor expires changed nothing.
 Real searches read at least four times as fast as the log grows, so they are short if the log is.
 

@@ -66,7 +66,7 @@ bool PartCapture::Advance() {
   if (GetTime() >= sweep_time_) StartSweep();
   const bool is_sweeping = sweep_time_ == Instant::max();
   // Later sweeps must keep up with the writers.
-  const bool is_limited = !is_sweeping || has_backlog_;
+  const bool is_limited = !is_sweeping || is_first_sweep_;
   if (is_limited && GetTime() < limiter_.GetNextTime()) return false;
   uint64_t record_count = 0;
   if (next_swept_slot_ < kSlotCount) {
@@ -154,6 +154,7 @@ void PartCapture::FinishSweep() {
       schedule_.FinishSweep(shares_time ? GetTime() - sweep_start_time_ : Duration{});
   sweep_time_ = GetTime() + (needs_sweep_ && scanner_.GetSlotCount() == 0 ? Duration{} : pause);
   has_backlog_ &= needs_sweep_;
+  is_first_sweep_ = false;
 }
 
 void PartCapture::RemoveReads(absl::FunctionRef<bool(const ChangeItem&)> predicate) {

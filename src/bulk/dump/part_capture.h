@@ -57,7 +57,8 @@ class PartCapture {
   std::vector<ChangeItem> stream_reads_;   // Each has the `position` of its slot as its cursor.
   std::bitset<kSlotCount> carried_slots_;  // Each has an element of `stream_reads_`.
   bool has_only_slow_reads_ = false;       // The sweep may carry all of `stream_reads_`.
-  bool has_backlog_ = true;                // Until a sweep has ended all of its reads.
+  bool is_first_sweep_ = true;
+  bool has_backlog_ = true;  // Until a sweep has ended all of its reads.
   bool needs_sweep_ = true;  // Before the part is ready. A cut that is not covered sets it too.
   SweepSchedule schedule_;
   std::vector<uint8_t> reset_counts_ = std::vector<uint8_t>(kSlotCount);  // By slot.

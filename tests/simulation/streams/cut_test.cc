@@ -401,6 +401,25 @@ TEST(CutTest, SearchesForMostSlotsOfAnIncrementAreNotInterruptedByScans) {
   EXPECT_EQ(instrumentation::GetProbeCounter("dump.read_is_carried"), carry_count);
 }
 
+TEST(CutTest, RateLimitOfAnIncrementDoesNotApplyToTheWritesDuringASlowSearch) {
+  TestCluster cluster(3, /*slot_count=*/16);
+  const ScratchDirectory directory;
+  cluster.RunClient([&](Client& client) {
+    bulk::ExecuteDump(client, {.path = directory.path / "full"});
+    for (int count = 0; count < 12'000; ++count)
+      ASSERT_EQ(client.Put(cluster.GetKey(0), "value"), Status::kOk);
+  });
+  cluster.StartLoad(50ms);  // About 300 writes per second.
+  cluster.DelayLogReads(/*slot=*/0, 2s);
+  const Instant start_time = cluster.GetTime();
+  cluster.RunClient([&](Client& client) {
+    bulk::ExecuteDump(client, {.path = directory.path / "increment",
+                               .previous_path = directory.path / "full",
+                               .max_rate = 50});
+  });
+  EXPECT_LT((cluster.GetTime() - start_time) / 1s, 30);  // The search takes about 15 s.
+}
+
 // See journal/measurements/streams/cuts-and-streams.md. It takes minutes.
 TEST(CutTest, DISABLED_PrintsTheSuccessRateAt200Nodes) {
   TestCluster cluster(200);
