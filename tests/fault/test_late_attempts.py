@@ -28,6 +28,12 @@ def wait_until_disconnected(cluster, node):
     return client
 
 
+def drop_fins(connection):
+    run_nft(["add chain ip faults fins { type filter hook input priority 1; }",
+             f"add rule ip faults fins tcp sport {connection.getsockname()[1]} "
+             "tcp flags & fin == fin drop"])
+
+
 @pytest.mark.parametrize("has_second_attempt", [False, True])
 def test_second_attempt_is_dropped_after_the_third_was_refused(experiment, has_second_attempt):
     cluster, key = start_cluster(experiment)
@@ -66,6 +72,60 @@ def test_late_attempt_is_dropped_after_other_writes(partitionable_experiment, ot
         time.sleep(max(0, start_time + 1.4 - time.monotonic()))
         print(f"The link was cut for {time.monotonic() - start_time:.1f} s")
     assert not wait_until_disconnected(cluster, RECEIVER).exists(key)
+
+
+@contextlib.contextmanager
+def delay_forwarding(experiment, seconds):
+    """Delays what RECEIVER forwards to LEADER within the context by at least `seconds`."""
+    nodes, _ = experiment.get_endpoints()
+    with experiment.cut_links([(nodes[RECEIVER], nodes[LEADER])]):
+        end_time = time.monotonic() + seconds
+        yield
+        time.sleep(max(0, end_time - time.monotonic()))
+
+
+@pytest.mark.parametrize("options", [[], [b"NX"]])
+@pytest.mark.parametrize("has_client_left", [False, True])
+def test_delayed_write_runs_only_if_its_client_is_connected(
+    partitionable_experiment, has_client_left, options
+):
+    """An equal write overtakes it, and its node sees no FIN in either case."""
+    experiment = partitionable_experiment
+    cluster, key = start_cluster(experiment, "leader-balancing=off")
+    command = (b"SET", key, b"value", *options)
+    with cluster.open_socket(RECEIVER) as connection:
+        send_commands(connection, (b"EXISTS", key))
+        assert connection.recv(4) == b":0\r\n"
+        drop_fins(connection)
+        with delay_forwarding(experiment, 1.1):
+            send_commands(connection, command)
+            time.sleep(0.3)  # The client's timeout.
+            if has_client_left:
+                connection.close()
+            assert run_commands(cluster, OBSERVER, command) == [OK]
+            assert run_commands(cluster, OBSERVER, (b"DEL", key)) == [b":1\r\n"]
+        if has_client_left:
+            assert not wait_until_disconnected(cluster, RECEIVER).exists(key)
+        else:
+            with connection.makefile("rb") as reader:
+                assert reader.readline() == OK
+
+
+def test_equal_write_awaits_a_reply_that_the_cluster_delays(partitionable_experiment):
+    experiment = partitionable_experiment
+    cluster, delayed_key = start_cluster(experiment, "leader-balancing=off")
+    [key] = cluster.list_keys_of_leader(OBSERVER, 1)
+    command = (b"SET", key, b"value")
+    with cluster.open_socket(RECEIVER) as first, cluster.open_socket(OBSERVER) as second:
+        send_commands(first, (b"EXISTS", delayed_key))
+        assert first.recv(4) == b":0\r\n"
+        with delay_forwarding(experiment, 2):
+            send_commands(first, (b"SET", delayed_key, b"value"), command)
+            delete_key_once_present(cluster, key)
+            send_commands(second, command)
+        with first.makefile("rb") as first_reader, second.makefile("rb") as second_reader:
+            assert [first_reader.readline() for _ in range(2)] == [OK, OK]
+            assert second_reader.readline() == OK
 
 
 @pytest.mark.parametrize("row_count", [20, 1000, 10000])
@@ -138,9 +198,7 @@ def test_single_attempt_is_dropped_although_its_fin_is_lost(
     with cluster.open_socket(RECEIVER) as connection:
         send_commands(connection, (b"DEL", b"other"))
         assert connection.recv(4) == b":0\r\n"
-        run_nft(["add chain ip faults fins { type filter hook input priority 1; }",
-                 f"add rule ip faults fins tcp sport {connection.getsockname()[1]} "
-                 "tcp flags & fin == fin drop"])
+        drop_fins(connection)
         with experiment.cut_links(links):
             # MSG_EOR keeps the FIN out of the retransmitted segment.
             connection.sendall(encode_command(*command), socket.MSG_EOR)
@@ -246,20 +304,25 @@ def test_full_disk_does_not_close_a_suspected_connection(experiment):
         assert reader.readline() == b"+PONG\r\n"
 
 
-def test_condition_behind_unread_replies_is_refused_instead_of_probed(experiment):
+@pytest.mark.parametrize("condition, expected_reply", [(b"XX", REFUSAL), (b"NX", OK)])
+def test_condition_behind_unread_replies_is_refused_if_its_key_expires(
+    experiment, condition, expected_reply
+):
     """An expiry could change the type of its reply, and so make the client resend the pipeline."""
     cluster, key = start_cluster(experiment)
-    command = (b"SET", key, b"value", b"NX")
+    command = (b"SET", key, b"value", condition)
+    reset = (b"SET", key, b"old", b"PX", b"9900") if condition == b"XX" else (b"DEL", key)
     assert run_commands(cluster, OBSERVER, (b"DEL", key)) == [b":0\r\n"]
     with cluster.open_socket(RECEIVER) as connection, connection.makefile("rb") as reader:
         first_byte, remainder = encode_command(*command)[:1], encode_command(*command)[1:]
         connection.sendall(encode_command(b"SET", b"{%s}earlier" % key, b"value") + first_byte)
         assert connection.recv(len(OK), socket.MSG_PEEK) == OK  # The silence begins here.
         time.sleep(0.2)
-        assert run_commands(cluster, OBSERVER, command, (b"DEL", key)) == [OK, b":1\r\n"]
+        replies = run_commands(cluster, OBSERVER, reset, command, reset)
+        assert replies[1] == OK and replies[2] in (OK, b":1\r\n")
         connection.sendall(remainder + b"PI")
         assert reader.readline() == OK
-        assert reader.readline() == REFUSAL
+        assert reader.readline() == expected_reply
         connection.sendall(b"NG\r\n")
         assert reader.readline() == b"+PONG\r\n"
 

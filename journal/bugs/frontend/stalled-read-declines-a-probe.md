@@ -10,5 +10,5 @@ The `GET` had stalled behind the write, which counted as more input, and any wri
 **Fix.** The probe is declined only if the [pipeline](node-interrupts-a-pipeline.md) has an earlier write, and input is incomplete or
 unread.
 
-**Tests.** `test_conditional_write_before_a_read_is_not_refused`. `test_condition_behind_unread_replies_is_refused_instead_of_probed` now
+**Tests.** `test_conditional_write_before_a_read_is_not_refused`. `test_condition_behind_unread_replies_is_refused_if_its_key_expires` now
 sends its earlier write in the same pipeline.

@@ -191,9 +191,10 @@ void DeliveryTracker::ProbeClient(uint64_t connection_id, uint64_t sequence, uin
   const bool has_more_input =
       (writer.connection->IsRunning() && !writer.connection->IsAwaitingInput()) ||
       state.has_unread_input || stream.HasReadAheadInput() || stream.HasUndeliveredInput();
-  writer.connection->SendReplyType(
-      sequence, (flags & replication::kPreviousValueFlag) != 0,
-      /*may_close=*/sequence == writer.report.pipeline_sequence || !has_more_input);
+  writer.connection->SendReplyType(sequence, (flags & replication::kPreviousValueFlag) != 0,
+                                   /*may_close=*/(flags & replication::kStableReplyFlag) != 0 ||
+                                       sequence == writer.report.pipeline_sequence ||
+                                       !has_more_input);
 }
 
 void DeliveryTracker::PostDeliveryMessage(LoopIndex core, std::string message) {
@@ -222,6 +223,10 @@ io::DeliveryState DeliveryTracker::UpdateOpenTime(Writer& writer) const {
     writer.mark_offset = state.acknowledged_bytes + state.pending_bytes;
     writer.mark_time = now;
   }
+  if (now >= writer.confirmation_time && !state.has_failed) {
+    writer.report.confirmed_open_time = std::exchange(writer.unconfirmed_open_time, open_time);
+    writer.confirmation_time = now + kMinSilenceNs;
+  }
   return state;
 }
 
@@ -239,6 +244,7 @@ void DeliveryTracker::UpdateReport(Writer& writer) const {
   DeliveryReport& report = writer.report;
   report.report_time = GetTimeNs();
   const io::DeliveryState state = UpdateOpenTime(writer);
+  report.pending_bytes = state.pending_bytes;
   const protocol::WriteOrigin* const unanswered = connection.FindUnansweredWrite();
   const uint64_t answered_sequence = unanswered == nullptr
                                          ? std::max(writer.last_sequence, report.report_time)

@@ -76,11 +76,14 @@ class DeliveryTracker final : public replication::DeliveryReporter {
     uint64_t mark_offset = 0;
     uint64_t mark_time = 0;
     uint64_t open_check_time = 0;  // Of the last UpdateOpenTime().
+    // At `confirmation_time`, `unconfirmed_open_time` becomes `report.confirmed_open_time`.
+    uint64_t unconfirmed_open_time = 0;
+    uint64_t confirmation_time = 0;
   };
 
   uint64_t GetConnectionId(Connection& connection) const;
   uint64_t GetTimeNs() const;
-  // Returns the state of the socket, from which it has advanced `writer.report.open_time`.
+  // Returns the state of the socket, from which it has advanced the report's open times.
   io::DeliveryState UpdateOpenTime(Writer& writer) const;
   // Returns protocol::WriteOrigin::silence for the last write of `writer`.
   uint16_t MeasureSilence(Writer& writer) const;

@@ -14,6 +14,8 @@ namespace slotkv::replication {
 inline constexpr uint8_t kAwaitedFlag = 1;        // A write waits for the report.
 inline constexpr uint8_t kPressureFlag = 2;       // The requester needs the report to free memory.
 inline constexpr uint8_t kPreviousValueFlag = 4;  // The probed write would return a value.
+// Nothing but a fault can change the type of the probed write's reply.
+inline constexpr uint8_t kStableReplyFlag = 8;
 
 // A node's monotonic clock may have missed `duration` before it showed `end_time`.
 struct ClockPause {
@@ -54,6 +56,11 @@ struct DeliveryReport {
   uint64_t report_time = 0;
   uint64_t open_time = 0;  // The client's socket has accepted output from this time or later.
   uint64_t pipeline_sequence = 0;  // Of the first write of the last pipeline that has one.
+  // An `open_time` after which the connection has stayed open for kMinClientTimeout. A proxy
+  // accepts output for a client that has left, and aborts the connection once it has passed that
+  // on.
+  uint64_t confirmed_open_time = 0;
+  uint64_t pending_bytes = 0;  // The output that the client's host has not acknowledged.
 };
 
 // A pipeline that a connection may have in progress.

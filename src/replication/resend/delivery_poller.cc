@@ -7,6 +7,7 @@ constexpr size_t kMaxQueryBytes = 64 * sizeof(uint64_t);  // Keeps the task that
 constexpr Duration kMaxPollInterval = std::chrono::seconds(5);
 // A slower report bounds the clock offset too loosely to show which write has started first.
 constexpr Duration kMaxRoundTripTime = std::chrono::milliseconds(500);
+constexpr Duration kRepeatInterval = kMaxRoundTripTime / 2;  // Of a query without an answer.
 // An older sample is of a node that gets no heartbeats, so it would show one pause again and again.
 constexpr Duration kMaxSampleAge = std::chrono::seconds(1);
 
@@ -26,11 +27,10 @@ void DeliveryPoller::RequestReport(OriginConnection& connection) {
   if (!std::exchange(connection.is_requested, true)) requested_ids_.push_back(connection.id);
 }
 
-void DeliveryPoller::RequestProbe(const protocol::WriteOrigin& origin, bool has_previous_value) {
+void DeliveryPoller::RequestProbe(const protocol::WriteOrigin& origin, uint8_t flags) {
   DeliveryMessage& query = probes_[origin.connection_id];
   if (query.probe_sequence != 0 && query.probe_sequence < origin.sequence) return;
-  const uint8_t flags = kAwaitedFlag | (has_previous_value ? kPreviousValueFlag : 0);
-  query = {{MessageType::kDeliveryQuery, flags},
+  query = {{MessageType::kDeliveryQuery, static_cast<uint8_t>(flags | kAwaitedFlag)},
            GetSelf(),
            {origin.node, origin.core},
            {},
@@ -38,25 +38,31 @@ void DeliveryPoller::RequestProbe(const protocol::WriteOrigin& origin, bool has_
 }
 
 void DeliveryPoller::SendAwaitedQueries(Instant now) {
-  for (auto& [id, query] : std::exchange(probes_, {})) {
-    const auto entry = table_.GetConnections().find(id);
-    if (entry != table_.GetConnections().end()) RecordProbe(entry->second, query.probe_sequence);
-    query.query_time = now;
-    SendMessage(query, AsBytes(id));
-  }
+  auto probes = std::exchange(probes_, {});
   Queries queries;
-  for (const uint64_t id : requested_ids_) {
+  for (const uint64_t id : std::exchange(requested_ids_, {})) {
     const auto entry = table_.GetConnections().find(id);
     if (entry == table_.GetConnections().end()) continue;
     OriginConnection& connection = entry->second;
+    // More queries would only lengthen the queue of a slow reporter.
+    if (connection.unanswered_query_time != Instant::max() && now < connection.repeat_time) {
+      requested_ids_.push_back(id);
+      continue;
+    }
     connection.is_requested = false;
     if (std::exchange(connection.is_awaited, false)) {
       connection.wait_start_time = std::min(connection.wait_start_time, now);
     }
     connection.unanswered_query_time = std::min(connection.unanswered_query_time, now);
-    AppendFixed(queries[connection.reporter], id);
+    connection.repeat_time = now + kRepeatInterval;
+    if (const auto probe = probes.find(id); probe != probes.end()) {
+      RecordProbe(connection, probe->second.probe_sequence);
+      probe->second.query_time = now;
+      SendMessage(probe->second, AsBytes(id));
+    } else {
+      AppendFixed(queries[connection.reporter], id);
+    }
   }
-  requested_ids_.clear();
   SendQueries({{MessageType::kDeliveryQuery, kAwaitedFlag}, GetSelf(), {}, now}, queries);
 }
 
@@ -172,7 +178,7 @@ void DeliveryPoller::ApplyReports(const DeliveryMessage& message, ByteReader rep
     const auto entry = table_.GetConnections().find(report.connection_id);
     if (entry == table_.GetConnections().end() || report.liveness > ClientLiveness::kLost ||
         std::max({report.report_time, report.alive_time, report.open_time,
-                  message.pause.duration}) > INT64_MAX / 4) {
+                  report.confirmed_open_time, message.pause.duration}) > INT64_MAX / 4) {
       continue;
     }
     OriginConnection& connection = entry->second;
@@ -190,6 +196,7 @@ void DeliveryPoller::ApplyReports(const DeliveryMessage& message, ByteReader rep
     connection.pause = message.pause;
     connection.alive_time = report.alive_time;
     connection.open_time = report.open_time;
+    connection.confirmed_open_time = report.confirmed_open_time;
   }
 }
 

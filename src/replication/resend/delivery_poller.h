@@ -20,8 +20,8 @@ class DeliveryPoller {
 
   // Makes the next SendAwaitedQueries() ask about `connection`.
   void RequestReport(OriginConnection& connection);
-  // The same for DeliveryReporter::ProbeClient(). Only a connection's earliest write counts.
-  void RequestProbe(const protocol::WriteOrigin& origin, bool has_previous_value);
+  // Adds DeliveryReporter::ProbeClient() to that query. Only a connection's earliest write counts.
+  void RequestProbe(const protocol::WriteOrigin& origin, uint8_t flags);
   void SendAwaitedQueries(Instant now);
   // Asks about the connections that are due. One is asked less often the longer it has not written.
   void SendPeriodicQueries(uint8_t flags, Instant now);

@@ -490,10 +490,13 @@ void OriginTable::AddSummary(WriteOrigin origin, Instant now) {
 
 void OriginTable::ApplyReport(OriginConnection& connection, const DeliveryReport& report) {
   connection.unanswered_query_time = Instant::max();
-  if (report.acknowledged_sequence > connection.acknowledged_sequence) {
-    connection.acknowledged_sequence = report.acknowledged_sequence;
+  // A reply that the cluster has yet to send is not lost, however long it takes.
+  if (report.acknowledged_sequence > connection.acknowledged_sequence ||
+      report.pending_bytes == 0) {
     connection.wait_start_time = Instant::max();
   }
+  connection.acknowledged_sequence =
+      std::max(connection.acknowledged_sequence, report.acknowledged_sequence);
   if (report.pipeline_sequence > 0) {
     connection.answered_sequence =
         std::max(connection.answered_sequence,

@@ -69,9 +69,12 @@ struct OriginConnection {
   ClockPause pause;
   uint64_t alive_time = 0;
   uint64_t open_time = 0;
-  // When the first query with `is_awaited` was sent since a report last showed progress.
+  uint64_t confirmed_open_time = 0;
+  // When the first query with `is_awaited` was sent since a report last showed that the client's
+  // host had acknowledged another reply, or all output.
   Instant wait_start_time = Instant::max();
   Instant unanswered_query_time = Instant::max();  // The first awaited one since the last report.
+  Instant repeat_time;                             // When that query may be sent again.
   OriginSeries series;
   // The write that was probed last, and the awaited report that preceded its first probe. A later
   // time of the reporter is after `probe_query_time`, however long the reporter has paused.

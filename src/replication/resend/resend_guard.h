@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <tuple>
 #include <utility>
 
 #include "replication/resend/origin_store.h"
@@ -57,25 +58,42 @@ class ResendGuard {
   struct KeyProbe {
     const WriteOperation* operation = nullptr;
     Instant start_time;
+    bool has_stable_reply = false;         // The key does not expire meanwhile.
+    Instant answer_time = Instant::max();  // When the first report since `start_time` was seen.
+    bool holds_key = true;
   };
+  // A reply has only one first byte, so the proof of a probe cannot be renewed. It stays valid,
+  // also for the write's next attempts, because the write's possible resends wait for its reply.
+  struct ProbedWrite {
+    protocol::WriteOrigin origin;
+    Instant start_time;
+    Epoch takeover_epoch = 0;  // If it changes, another leader may have run a resend.
+  };
+  using ProbedWriteKey = std::tuple<uint64_t, uint64_t, uint64_t>;  // Hash, connection, sequence.
   struct Finding {
     Evidence evidence = Evidence::kDistinct;
     std::optional<OriginTable::Match> match;  // For kInDoubt: the write that it may repeat.
     protocol::KeyStatus refusal = protocol::KeyStatus::kPossibleResend;  // For kInDoubt.
   };
 
-  bool HasProbe(const WriteOperation& operation) const;
+  const KeyProbe* FindProbe(const WriteOperation& operation) const;
   // Requests the reports that are missing: all of them, or if `stops_early`, the first.
   Finding ExamineWrite(const WriteOperation& operation, WriteEffect effect, bool stops_early,
                        Instant now);
   // Requests the probe that `operation` awaits, unless it cannot lead to a successful reply.
   Finding AwaitProbe(const WriteOperation& operation, Instant now);
+  // Returns since when the resends of `operation` have waited for it, or `now`.
+  Instant GetProtectionTime(const WriteOperation& operation, Instant now);
+  // Returns whether `write` may be the resend of a probed write that has no reply yet.
+  bool AwaitProbedWrites(const ArrivedWrite& write, bool stops_early, Instant now);
+  Epoch GetTakeoverEpoch(const WriteOperation& operation) const;
   // Requests a report about `connection`. Returns kIncomplete, or kInDoubt once the reports have
   // shown no progress for too long.
   Evidence AwaitReport(OriginConnection& connection, Instant now);
   // The same for a match of the sketch, for which any report suffices.
   Evidence AwaitAnyReport(OriginConnection& connection, Instant now);
-  void ReleaseWrites(Instant now);
+  // Starts or continues a round over the parked writes. Returns whether that has ended.
+  bool ReleaseWrites(Instant now);
 
   const CoreServices core_;
   OriginStore& store_;
@@ -85,9 +103,12 @@ class ResendGuard {
   std::map<std::pair<uint64_t, SlotId>, ParkedWrites> parked_;  // By connection ID and slot.
   std::optional<WriteEffect> last_effect_;                      // Of the last kPark.
   std::map<std::string, KeyProbe, std::less<>> probes_;  // By key. Each is first in `parked_`.
+  std::map<ProbedWriteKey, ProbedWrite> probed_writes_;
   bool has_new_report_ = false;
   size_t round_count_ = 0;
-  Instant park_time_;   // Of the last ParkWrite().
+  size_t round_index_ = 0;  // The count of rounds, plus the writes that this one has examined.
+  std::optional<std::pair<uint64_t, SlotId>> round_cursor_;  // Where a round has yielded.
+  Instant park_time_;                                        // Of the last ParkWrite().
   Instant query_time_;  // When the missing reports are next requested.
   Instant min_query_time_;
 };

@@ -5,8 +5,8 @@
 namespace slotkv::replication {
 namespace {
 
-// A write that takes longer to reach its leader may have been given up, although its node has not
-// seen the connection end.
+// A write that has taken longer may have been given up, although its node has not seen the
+// connection end.
 constexpr Duration kMaxTransitTime = std::chrono::seconds(1);
 
 // A pause is detected late, so a probe can seem to precede it. A reply has no second first byte.
@@ -54,6 +54,11 @@ Evidence CheckForResend(const ArrivedWrite& write, const OriginTable::Match& mat
                : GetMaxLocalTime(other, sequence + lead.count()) <
                      GetMinLocalTime(write.connection, write.origin.sequence);
   };
+  // A client closes its socket before it resends.
+  if (other.liveness == ClientLiveness::kOpen &&
+      GetMinLocalTime(other, other.confirmed_open_time) > write.arrival_time) {
+    return Evidence::kDistinct;
+  }
   // Replies are in order, so two pipelines would deadlock if a write awaited one that has started
   // later. Any missing reply, not only that of `match`, can make a client resend a pipeline.
   const bool awaits_reply = (match.unacknowledged_time <= write.arrival_time &&
@@ -63,18 +68,22 @@ Evidence CheckForResend(const ArrivedWrite& write, const OriginTable::Match& mat
 }
 
 Evidence CheckForLateAttempt(const ArrivedWrite& write, Instant other_time, Instant gap_end_time,
-                             Instant now) {
+                             Instant protection_time) {
   const OriginConnection& connection = write.connection;
   if (SLOTKV_PLANTED_BUG("apply_late_attempt")) return Evidence::kDistinct;
   if (connection.query_time < write.arrival_time) return Evidence::kIncomplete;
   const Instant max_resend_time = std::max(other_time, gap_end_time);
   const Instant alive_time = GetMaxLocalTime(connection, connection.alive_time);
   const auto is_recent = [&](Instant time) {
-    return time >= std::max(write.arrival_time - kMinClientTimeout, now - kMaxTransitTime);
+    return time >= std::max(std::min(write.arrival_time, protection_time) - kMinClientTimeout,
+                            protection_time - kMaxTransitTime);
   };
   // A client closes its socket before it resends.
-  const bool was_open = max_resend_time <= GetMinLocalTime(connection, connection.open_time) ||
-                        is_recent(GetMaxLocalTime(connection, connection.open_time));
+  const auto excludes_resend = [&](uint64_t open_time) {
+    return max_resend_time <= GetMinLocalTime(connection, open_time) ||
+           is_recent(GetMaxLocalTime(connection, open_time));
+  };
+  const bool was_open = excludes_resend(connection.open_time);
   const Evidence probe_evidence = was_open || SLOTKV_PLANTED_BUG("overlook_queued_close")
                                       ? Evidence::kDistinct
                                       : Evidence::kUnprobed;
@@ -86,9 +95,11 @@ Evidence CheckForLateAttempt(const ArrivedWrite& write, Instant other_time, Inst
     if (write.origin.silence == 0 || was_open) return Evidence::kDistinct;
     return connection.HasEnded() ? Evidence::kInDoubt : probe_evidence;
   }
-  if (other_time > GetMinLocalTime(connection, write.origin.sequence) &&
-      write.arrival_time - kMaxTransitTime > GetMaxLocalTime(connection, write.origin.sequence)) {
-    return Evidence::kInDoubt;
+  // The node has probably stopped reading, so a proxy may hold the client's FIN behind its input.
+  if (was_open && other_time > GetMinLocalTime(connection, write.origin.sequence) &&
+      write.arrival_time - kMaxTransitTime > GetMaxLocalTime(connection, write.origin.sequence) &&
+      !excludes_resend(connection.confirmed_open_time)) {
+    return Evidence::kIncomplete;
   }
   return probe_evidence;
 }

@@ -24,8 +24,9 @@ struct ArrivedWrite {
 Evidence CheckForResend(const ArrivedWrite& write, const OriginTable::Match& match);
 
 // Returns whether `write` may be a first attempt that its resend has overtaken. Another connection
-// last sent an equal write at `other_time`, unless that was through `gap_end_time`.
+// last sent an equal write at `other_time`, unless that was through `gap_end_time`. Its
+// resends have waited for it since `protection_time`, which is at most the present.
 Evidence CheckForLateAttempt(const ArrivedWrite& write, Instant other_time, Instant gap_end_time,
-                             Instant now);
+                             Instant protection_time);
 
 }  // namespace slotkv::replication

@@ -7,6 +7,7 @@ using protocol::Mutation;
 using protocol::MutationType;
 
 constexpr Duration kMaxRenewal = std::chrono::milliseconds(100);
+constexpr uint64_t kMaxWriteDurationMs = 10'000;  // Exceeds the timeout of a RESP command.
 
 // Returns the mutation that gives `key` its present state, or nullopt if its value is on flash.
 std::optional<Mutation> FindCurrentState(const CoreServices& core, const Replica& replica,
@@ -51,6 +52,15 @@ WriteEffect ClassifyWrite(const CoreServices& core, const Replica& replica,
                                                             : WriteEffect::kChange;
   }
   return has_same_reply ? WriteEffect::kRepetition : WriteEffect::kNone;
+}
+
+bool IsKeyExpiring(const CoreServices& core, const Replica& replica, std::string_view key,
+                   Instant now) {
+  const std::optional<Mutation> current = FindCurrentState(core, replica, key);
+  if (!current) return true;
+  const uint64_t expired_by_ms = core.clocks.ReadClock(replica.slot, now).GetExpiredByMs();
+  return current->expiry_time_ms > expired_by_ms &&
+         current->expiry_time_ms <= expired_by_ms + kMaxWriteDurationMs;
 }
 
 }  // namespace slotkv::replication

@@ -20,4 +20,9 @@ WriteEffect ClassifyWrite(const CoreServices& core, const Replica& replica,
                           const WriteOperation& operation, const WriteDecision& decision,
                           Duration age);
 
+// Returns whether `key` exists, and may expire before a RESP write of it would time out.
+// Requires: `replica` is serving.
+bool IsKeyExpiring(const CoreServices& core, const Replica& replica, std::string_view key,
+                   Instant now);
+
 }  // namespace slotkv::replication

@@ -258,7 +258,7 @@ TEST(ResendRulesTest, OnlyADelayedWriteCanHaveBeenOvertaken) {
       {"open and prompt", kOpen, 500ms, 1ms, kUnprobed},
       {"open after a silence, and a FIN may follow", kOpen, 500ms, 200ms, kUnprobed},
       {"open after a silence, and no FIN has followed", kOpen, 500ms, 200ms, kUnprobed, 20ms},
-      {"open and delayed", kOpen, 2s, 1ms, kInDoubt},
+      {"open and delayed", kOpen, 2s, 1ms, kUnprobed},
       {"open and delayed, after the other", kOpen, 2s, -1ms, kUnprobed},
       {"half-closed and prompt", kHungUp, 5ms, 1ms, kDistinct},
       {"half-closed and delayed", kHungUp, 500ms, 1ms, kInDoubt},
@@ -276,6 +276,53 @@ TEST(ResendRulesTest, OnlyADelayedWriteCanHaveBeenOvertaken) {
               test_case.expected)
         << test_case.name;
   }
+}
+
+TEST(ResendRulesTest, DelayedWriteRunsOnceItsConnectionHasOutlastedAProbe) {
+  const Instant now = kStartTime + 2s;
+  const uint64_t start_ns = kStartTime.time_since_epoch().count();
+  const WriteOrigin origin = MakeWrite(1, 1, start_ns);
+  OriginConnection connection{.query_time = now, .alive_time = start_ns};
+  const auto check_write = [&] {
+    return CheckForLateAttempt({origin, connection, now}, now, Instant::min(), now);
+  };
+  EXPECT_EQ(check_write(), kUnprobed);
+  connection.open_time = now.time_since_epoch().count();
+  EXPECT_EQ(check_write(), kIncomplete);
+  connection.confirmed_open_time = connection.open_time;
+  EXPECT_EQ(check_write(), kDistinct);
+  connection.liveness = kLost;
+  EXPECT_EQ(check_write(), kInDoubt);
+}
+
+TEST(ResendRulesTest, WriteIsNoResendOfAConnectionThatWasOpenAfterItsArrival) {
+  const uint64_t start_ns = kStartTime.time_since_epoch().count();
+  const WriteOrigin origin = MakeWrite(1, 2, start_ns);
+  const OriginConnection connection{.query_time = kStartTime};
+  OriginTable table(64 * kKiB);
+  table.AddOrigin(MakeWrite(1, 1, start_ns / 2), 0, kStartTime - 1s);
+  OriginConnection& other = table.GetConnections().at(1);
+  other.query_time = kStartTime;
+  const auto check_write = [&] {
+    return CheckForResend({origin, connection, kStartTime}, FindMatch(table, origin).value());
+  };
+  other.open_time = start_ns + 1;
+  other.confirmed_open_time = start_ns - 1;
+  EXPECT_EQ(check_write(), kIncomplete);
+  other.confirmed_open_time = other.open_time;
+  EXPECT_EQ(check_write(), kDistinct);
+  other.liveness = kHungUp;
+  EXPECT_EQ(check_write(), kIncomplete);
+}
+
+TEST_F(OriginTableTest, WaitForAReplyCountsOnlyWhileOutputIsUnacknowledged) {
+  table_.AddOrigin(MakeWrite(1, 1, 1), 0, kStartTime);
+  OriginConnection& connection = table_.GetConnections().at(1);
+  connection.wait_start_time = kStartTime;
+  ApplyReport({.connection_id = 1, .pending_bytes = 5});
+  EXPECT_EQ(connection.wait_start_time, kStartTime);
+  ApplyReport({.connection_id = 1, .pending_bytes = 0});
+  EXPECT_EQ(connection.wait_start_time, Instant::max());
 }
 
 }  // namespace
