@@ -142,6 +142,24 @@ def test_stopping_node_waits_for_a_slow_redis_py_client(cluster):
                 time.sleep(0.01)
 
 
+def test_paused_pipeline_is_remembered_if_a_stopping_node_closes_it_early(cluster):
+    """Another pipeline delays the exit, so the node closes its idle connections before it."""
+    [key] = start_cluster(cluster)
+    command = (b"SET", key, b"value")
+    with cluster.open_socket(RECEIVER) as paused, cluster.open_socket(RECEIVER) as busy:
+        assert execute_command(busy, b"CLIENT", b"SETINFO", b"LIB-NAME", b"redis-py") == OK
+        assert execute_command(busy, b"SET", b"other", b"first") == OK
+        paused.sendall(encode_command(*command))
+        assert paused.recv(len(OK), socket.MSG_PEEK) == OK
+        assert cluster.connect_to_node(OBSERVER).delete(key) == 1
+        cluster.get_processes(RECEIVER)[0].terminate()
+        with contextlib.suppress(ConnectionError):
+            for index in range(150):
+                busy.sendall(b"SET other %d\r\n" % index)
+                time.sleep(0.02)
+    assert execute_once(cluster, *command) == REFUSAL
+
+
 def test_stopping_node_refuses_no_command_of_a_busy_asynchronous_client(cluster):
     [key] = start_cluster(cluster)
     commands = b"SET %s value\r\nEXISTS %s\r\n" % (key, key)

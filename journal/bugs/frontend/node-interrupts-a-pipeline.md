@@ -70,3 +70,18 @@ pipeline resends it. `RefusesNoLaterPipeline` fails without the fix.
 **Cost.** A stopping node accepts no new client, native ones included, from 1 s into such a wait.
 
 **Tests.** `StopTest`.
+
+## A paused pipeline looked finished
+
+**Found by** an independent model tester of recorded histories. It was a regression of the early close above.
+
+**Symptom.** redis-py paused for 0.3 s or more between two pieces of a pipeline, during a graceful stop. Its resend revived all deleted keys. A reload that
+removed the connection's password did the same, also in 0.4.0.
+
+**Cause.** All input was answered, and the paused client's host acknowledged the replies. So the node's own close counted as clean, and settled every write.
+
+**Fix.** A connection that the node ends is lost, unless it has sent `QUIT`.
+
+**Cost.** As after an exit, an equal write of such a connection's last pipeline gets one `UNKNOWNOUTCOME`.
+
+**Test.** `test_paused_pipeline_is_remembered_if_a_stopping_node_closes_it_early`.

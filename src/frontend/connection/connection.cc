@@ -189,7 +189,7 @@ void Connection::Quit() {
 }
 
 void Connection::CloseAfterReplies() {
-  is_interrupted_ |= !HasAnsweredAllInput();
+  is_interrupted_ = true;  // Even an idle client may be between two pieces of a pipeline.
   state_ = State::kClosing;
   has_recent_input_ = false;
   close_deadline_ = core_.GetLoop().GetTime() + kCloseTimeout;
