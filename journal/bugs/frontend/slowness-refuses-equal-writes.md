@@ -13,6 +13,7 @@
 | A probe's proof expired after 1 s, and a reply has only one first byte. | Equal writes that arrive over 100 ms after a probe has begun await the probed write's reply. So the proof lasts, also for the write's retries. |
 | A conditional write held its key for 0.5 s, and awaited its probe for 1.5 s. | Both count from the first answer of the client's node, to the sending of a later query. |
 | A conditional write within a long pipeline was never probed, so 100 ms of delay refused it. | It is, unless its key expires within 10 s or has its value on flash. Nothing else but a fault changes the type of its reply. |
+| A half-closed connection's write took 100 ms, and the clock offset left open whether an equal write had preceded it. | It is probed if the equal write ran within 100 ms of its start, and awaits a faster report if that could decide. |
 | A report that takes over 500 ms does not count. With 900 parked writes, one round over them took longer. | The round yields, and a query without an answer is repeated only every 250 ms. |
 
 **Failed attempts.** The first row alone, as suggested, still failed 5 of 6 runs beside 12 busy loops, and the additional probes closed a connection in 1 of 9
@@ -29,7 +30,7 @@ competing write changes its outcome, the connection is closed, now also within a
 **What remains.**
 
 - A node that answers no query for 1.5 s counts as failed, and a write fails after 8 s like any other. The failure detector acts earlier.
-- A client that half-closes after its command is refused if that command takes over 100 ms to the leader, and an equal write runs meanwhile. A
+- A client that half-closes after its command is refused if an equal write runs over 100 ms after that command's start, and before it. A
   proxy whose client has timed out during a link outage sends the same segments, and acknowledges any probe.
 - A conditional write of an expiring or cold key is refused in the middle of a long pipeline, as before.
 

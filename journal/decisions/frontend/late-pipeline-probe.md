@@ -87,4 +87,4 @@ for other evidence was probed with a condition that no longer held, which closed
 
 `test_concurrent_equal_writes_succeed[60-300-1-2]` failed in 1 of 9 runs with three clusters on one processor, and in none of 9 on two. The guess was a `SET NX` whose probe
 is declined. But all 2,405 refusals came from the last rule of `CheckForLateAttempt()`: the write took over 1 s from its start to its arrival at the leader, and an equal one ran meanwhile.
-That rule cannot tell a queue from a fault. A probe has [replaced it](../../bugs/frontend/slowness-refuses-equal-writes.md), and five more thresholds have changed.
+That rule cannot tell a queue from a fault. A probe has [replaced it](../../bugs/frontend/slowness-refuses-equal-writes.md), and six more thresholds have changed.

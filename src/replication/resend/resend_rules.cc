@@ -88,9 +88,12 @@ Evidence CheckForLateAttempt(const ArrivedWrite& write, Instant other_time, Inst
                                       ? Evidence::kDistinct
                                       : Evidence::kUnprobed;
   if (connection.liveness != ClientLiveness::kOpen) {
-    if (max_resend_time > GetMinLocalTime(connection, connection.alive_time) &&
-        (connection.HasEnded() || !is_recent(alive_time))) {
-      return Evidence::kInDoubt;
+    const Instant min_alive_time = GetMinLocalTime(connection, connection.alive_time);
+    if (max_resend_time > min_alive_time && (connection.HasEnded() || !is_recent(alive_time))) {
+      if (connection.HasEnded()) return Evidence::kInDoubt;
+      if (max_resend_time <= min_alive_time + kMinClientTimeout) return probe_evidence;
+      // A faster report may show that the equal write has preceded this one.
+      return max_resend_time <= alive_time ? Evidence::kIncomplete : Evidence::kInDoubt;
     }
     if (write.origin.silence == 0 || was_open) return Evidence::kDistinct;
     return connection.HasEnded() ? Evidence::kInDoubt : probe_evidence;

@@ -261,7 +261,8 @@ TEST(ResendRulesTest, OnlyADelayedWriteCanHaveBeenOvertaken) {
       {"open and delayed", kOpen, 2s, 1ms, kUnprobed},
       {"open and delayed, after the other", kOpen, 2s, -1ms, kUnprobed},
       {"half-closed and prompt", kHungUp, 5ms, 1ms, kDistinct},
-      {"half-closed and delayed", kHungUp, 500ms, 1ms, kInDoubt},
+      {"half-closed and delayed", kHungUp, 500ms, 101ms, kInDoubt},
+      {"half-closed and delayed, beside the other", kHungUp, 500ms, 1ms, kUnprobed},
       {"half-closed and delayed, after the other", kHungUp, 500ms, -1ms, kDistinct},
       {"reset", kLost, 5ms, 1ms, kInDoubt},
   };
