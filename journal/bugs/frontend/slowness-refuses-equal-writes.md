@@ -21,7 +21,12 @@ beside 4. Without the yield, the test of 900 connections failed 8 of 16 runs: it
 
 **Runs.** Three clusters and busy loops on one processor of a busy machine, with the test build:
 
-RUNS
+| Test | Busy loops | Failed before | Failed after |
+|---|---|---|---|
+| 900 connections | 0 | 6 of 15 | 0 of 15 |
+| 900 connections | 4 | 6 of 6 | 0 of 6 |
+| `[60-300-1-2]` | 10 to 12 | 2 of 3 | 0 of 12 |
+| The whole file | 1 | Not run | 0 of 12 |
 
 **Cost.** 16 bytes per report. A write that was delayed by 1 s waits up to 200 ms more. If a probed client's node dies, the key's other writes wait
 1.5 s instead of 0.5 s. An equal write waits up to 1.5 s for a probed client that is unreachable. If a slot moves during the probe of a conditional write, and a
