@@ -329,7 +329,9 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [A leader replaced two paused followers, which then answered a get](bugs/clocks/leader-replaces-paused-followers.md)
 - [Open: what stopped and wrong clocks still break](bugs/clocks/limits-of-clocks.md)
 - [The reboot of one replica delayed expiry by its downtime](bugs/clocks/one-reboot-delays-expiry.md)
+- [Keys were late by a pause of two of three nodes](bugs/clocks/pause-of-two-replicas-is-lost.md)
 - [Replicas that paused together confirmed each other's clocks](bugs/clocks/paused-replicas-confirm-each-other.md)
+- [A resumed node answered no write, and closed the connection after 12 s](bugs/clocks/probe-seems-to-precede-a-pause.md)
 - [An expiring put made its slot lose a pause of the leader](bugs/clocks/put-hides-a-pause-of-its-leader.md)
 - [`TTL`, scans and followers missed a pause of the leader](bugs/clocks/reads-miss-a-pause.md)
 - [One rebooted leader delayed expiry](bugs/clocks/rebooted-leader-delays-expiry.md)
@@ -354,6 +356,7 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [A node in a crash loop was never replaced](bugs/control/crash-loop-prevents-repair.md)
 - [Two damaged replicas stayed unavailable beside an empty node](bugs/control/damaged-pair-awaits-an-empty-node.md)
 - [A dead member of etcd, or its expiring certificate, raised no warning](bugs/control/dead-etcd-member-is-silent.md)
+- [A node reinstated the history that a forced restore had discarded](bugs/control/discarded-history-returns.md)
 - [A controller that heard none of its peers kept its role](bugs/control/disconnected-controller-keeps-its-role.md)
 - [`drain` misjudged its result beside a down node](bugs/control/drain-beside-a-down-node.md)
 - [Short stalls of etcd kept `restore-metadata` from finishing](bugs/control/etcd-timeouts-block-a-restore.md)
@@ -416,7 +419,7 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [valkey-glide and ioredis spread their commands over the replicas of a dead primary](bugs/frontend/glide-reorders-a-batch.md)
 - [One HTTP request crashed a node](bugs/frontend/http-range-header-overflows-the-stack.md)
 - [Open: a load balancer's idle timeout refuses every run of a periodic job](bugs/frontend/idle-reset-looks-like-a-lost-reply.md)
-- [Open: ioredis 5 lists no primary after its idle connection breaks](bugs/frontend/ioredis-lists-no-primary.md)
+- [Open: ioredis lists no primary after its idle connection breaks](bugs/frontend/ioredis-lists-no-primary.md)
 - [Open: after a crash, ioredis runs a `SET` after the later `DEL`](bugs/frontend/ioredis-reorders-after-a-crash.md)
 - [A replaced leader answered TRYAGAIN without end](bugs/frontend/isolated-leader-never-redirects.md)
 - [Forwarded commands on large values failed, and made others fail](bugs/frontend/large-values-fence-a-shared-link.md)
@@ -453,6 +456,7 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [Many scanning connections starved other clients](bugs/frontend/scans-starve-other-requests.md)
 - [Slow HTTP clients kept health checks from being answered](bugs/frontend/slow-http-clients-block-health-checks.md)
 - [`SLOWLOG` omitted forwarded commands](bugs/frontend/slowlog-omits-forwarded-commands.md)
+- [Slow processors made the resend guard refuse writes](bugs/frontend/slowness-refuses-equal-writes.md)
 - [The smallest nodes accepted 736 clients instead of 4,096](bugs/frontend/smallest-node-accepts-too-few-clients.md)
 - [A client with an old map scanned only two of three nodes](bugs/frontend/stale-client-scans-too-few-nodes.md)
 - [An idle connection made an equal write fail at once](bugs/frontend/stale-wait-refuses-a-write.md)
@@ -650,6 +654,7 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [The fixture of 0.4.0 passed only in the boot that wrote it](bugs/tooling/fixture-expects-the-boot-that-wrote-it.md)
 - [A test ran `force-recover` before all nodes had rejoined](bugs/tooling/forced-recovery-test-raced-with-a-rejoin.md)
 - [The simulator rejected a late expiry that the manual documents](bugs/tooling/fork-check-omits-a-documented-delay.md)
+- [A test of a frozen table often missed the freeze](bugs/tooling/freeze-test-missed-its-window.md)
 - [`/health` said `ok` on a node without a slot map](bugs/tooling/health-passes-without-a-slot-map.md)
 - [The ioredis test program sometimes never exited](bugs/tooling/ioredis-test-never-exits.md)
 - [`slotkv local` on a copied directory controlled the original's processes](bugs/tooling/local-copy-controls-original.md)
