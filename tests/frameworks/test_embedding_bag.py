@@ -160,6 +160,17 @@ def test_compiled_module_reads_the_present_rows_of_each_input(client):
         output.sum().backward()
 
 
+@pytest.mark.filterwarnings("ignore")
+def test_compiled_function_reads_the_present_rows_through_an_excluded_call(client):
+    table = client.create_version("table", "float32", 1)
+    get_rows = torch.compiler.disable(table.get_rows)
+    double_rows = torch.compile(lambda ids: 2 * torch.from_numpy(get_rows(ids)[0]),
+                                backend="aot_eager")
+    for row_id, value in [(1, 1), (1, 2), (2, 3)]:
+        table.put_rows([row_id], [[value]])
+        assert double_rows(torch.tensor([row_id])).item() == 2 * value
+
+
 def test_compiled_autograd_is_refused(client):
     look_up = torch.compiler.disable(create_module(client))
     with torch._dynamo.config.patch(compiled_autograd=True):

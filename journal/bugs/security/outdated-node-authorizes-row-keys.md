@@ -20,6 +20,6 @@ My first version had only a flag. An independent model tester of it showed that 
 
 **Not covered.** A leader that does not know the table yet has no row of it, so it accepts the write of an ordinary key, which then becomes a row. The same write could have come just before the table's creation. It reads, replaces and deletes no row.
 
-**Cost.** One comparison per key. A get of such a key takes a retry interval longer, is not served by followers, and keeps its `MGET` from fetching keys in batches: 3,000 of them took 1.7 s instead of 0.02 s on busy processors.
+**Cost.** One comparison per key. A get of such a key takes a retry interval longer, is not served by followers, and keeps its `MGET` from fetching keys in batches: 3,000 of them took 1.7 s instead of 0.02 s on busy processors. A second measurement was linear, at 0.14 ms per key: 0.42 s instead of 0.03 s, and 4.1 s instead of 0.15 s for 30,000. One such key among 30,000 others took 0.27 s. That cost stays.
 
 **Tests.** `tests/fault/test_outdated_authorization.py`, whose first two tests fail without the fix; `WriteOfAnOrdinaryKeyReachesNoTable`; `OnlyAKeyThatMayBecomeARowIsRestricted`.
