@@ -11,6 +11,7 @@ import slotkv
 from harness import wire
 from harness.batch_proxy import open_batch_proxy
 from harness.bulk import ArrayFiles
+from harness.known_bugs import expect_known_bug, mark_known_bug
 from harness.programs import format_flags
 from harness.reload import reload_node, reload_nodes
 
@@ -264,3 +265,23 @@ def test_malformed_file_is_refused(programs, credentials_path, old_text, new_tex
                          credentials_file=credentials_path)
     error = programs.get_error("slotkv-server", "--check-config", *flags)
     assert expected_error in error and "s3cr3t" not in error
+
+
+@mark_known_bug("a credential has no limit for its rows")
+def test_team_that_writes_until_it_is_refused_leaves_room_for_another(cluster, credentials_path):
+    def put_mebibytes(credential_name, table_name, count):
+        with slotkv.Client(cluster.seed, password=get_password(credential_name),
+                           timeout=120) as client:
+            table = client.open_table(table_name)
+            for first_id in range(0, 64 * count, 64):
+                table.put_rows(np.arange(64) + first_id, np.ones((64, 4096), "float32"))
+
+    cluster.programs.environment["SLOTKV_PASSWORD"] = get_password("admin")
+    cluster.create(cores=1, disk="64MiB", server_option=f"credentials-file={credentials_path}")
+    with slotkv.Client(cluster.seed, password=get_password("admin"), timeout=120) as client:
+        for name in ("ads/items", "shared/users"):
+            client.create_table(name, "float32", 4096)
+    with pytest.raises(slotkv.RequestError):
+        put_mebibytes("ads", "ads/items", 64)
+    with expect_known_bug(slotkv.ClusterFullError):
+        put_mebibytes("trainer", "shared/users", 24)

@@ -51,3 +51,5 @@ Most of the time, however, went to searches of the logs after each fault, about 
 
 On saturated processors the streams barely keep up with the writers. With six busy loops on the four processors of three nodes, and 32,000 updates/s, dumps reached 20 to 73% in 55 s, depending on the machine's other load.
 The trace shows sweeps of several seconds, with at most 1 s of scans between them. Once a sweep outlasts the retained entries, all streams need searches. A larger share of the core for streams would come from commits and lookups, and was not tried.
+
+`bug_dump_is_slow_on_saturated_processors` is expected to fail, depending on timing. With three nodes on one processor, a dump of 100,000 keys took about 1 s beside a full-speed reader, and 4.4 s or more beside a full-speed writer.
