@@ -132,6 +132,7 @@ class NodeGroup {
     const uint64_t send_time_ns = protocol::ReadRequestTiming(request, reader).send_time_ns;
     const replication::ReadTime time = session.client_clock.ConvertSendTime(
         send_time_ns, protocol::ReadClockClaim(request, reader), now);
+    protocol::ReadTableChecks(request, reader);
     bool must_wait = false;
     for (uint32_t index = 0; index < request.item_count; ++index) {
       const std::string_view key = protocol::ReadGetItem(reader);

@@ -45,6 +45,7 @@ struct ChangeOptions {
   // Instead, `key_prefix` concatenates 1 to 170 such prefixes, and a key may have any of them. A
   // dropped table is not reported.
   bool is_table_list = false;
+  uint64_t table_checksum = 0;  // As in ScanOptions, for `is_table_stream`.
 };
 
 // The request for the next changes of one slot, and its result.

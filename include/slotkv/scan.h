@@ -26,6 +26,9 @@ struct ScanOptions {
   bool is_table_scan = false;
   // If false, the scan returns only keys whose values their leader has in its cache.
   bool includes_uncached_keys = true;
+  // If not zero, the TableInfo::ComputeChecksum() of the table of `is_table_scan`. Another table
+  // with its ID then gets kTableDropped too.
+  uint64_t table_checksum = 0;
 };
 
 // A position in one slot. It never expires, and any client of the cluster can continue from it.

@@ -98,6 +98,9 @@ struct TableInfo {
   // The bytes that all row keys of this table start with. None is special in a glob pattern.
   std::string GetKeyPrefix() const;
   size_t GetKeyBytes() const;
+  // Tells this table from one with another name or shape that has got its ID after the cluster has
+  // returned to an older copy.
+  uint64_t ComputeChecksum() const;
   // Requires: `id` has `schema.GetIdWordCount()` elements.
   std::string EncodeKey(std::span<const uint64_t> id) const;
   // Appends the ID of `key` to `ids`. Returns false if `key` is not a row key of this table.
@@ -177,6 +180,7 @@ class Table {
 
   Client* client_;
   std::shared_ptr<const TableInfo> info_;
+  uint64_t checksum_;  // Of `info_`.
 };
 
 // One table's part of a call for several tables. The spans are as in Table's methods.

@@ -50,7 +50,11 @@ void Connection::Close() {
 }
 
 const Table& Connection::GetTable(const TableInfo& info) {
-  return tables_.try_emplace(info.table_id, *client_, info).first->second;
+  // After a return to a cold copy, two tables can have one ID.
+  for (auto [entry, end] = tables_.equal_range(info.table_id); entry != end; ++entry) {
+    if (entry->second.GetInfo().schema == info.schema) return entry->second;
+  }
+  return tables_.emplace(info.table_id, Table(*client_, info))->second;
 }
 
 const Table& Connection::GetTable(const TableInfo& info, std::string_view cluster_id) {

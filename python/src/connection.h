@@ -49,7 +49,7 @@ class Connection {
   std::vector<std::string> fallback_seeds_;
   std::atomic<bool> is_closed_{false};
   std::unique_ptr<Client> client_;
-  std::map<uint64_t, Table> tables_;                                  // By table ID.
+  std::multimap<uint64_t, Table> tables_;                             // By table ID.
   std::map<std::pair<std::string, uint64_t>, Table> foreign_tables_;  // By cluster and table ID.
 };
 

@@ -255,7 +255,8 @@ void DefineScan(py::module_& module) {
           return Scan({.key_prefix = info.GetKeyPrefix(),
                        .max_key_size = info.GetKeyBytes(),
                        .includes_values = includes_values,
-                       .is_table_scan = true});
+                       .is_table_scan = true,
+                       .table_checksum = info.ComputeChecksum()});
         }
         return Scan({.key_prefix = std::string(BytesPins().Pin(prefix, "prefix")),
                      .includes_values = includes_values});

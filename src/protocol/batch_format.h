@@ -67,6 +67,11 @@ inline constexpr uint8_t kRepeatedGetFlag = 16;
 inline constexpr uint8_t kLowPriorityFlag = 128;
 // Of kGet and kGetWithExpiry: each key is that of a row, so the node checks its table.
 inline constexpr uint8_t kRowKeysFlag = 64;
+// Of a get, write, scan or stream request: a uint32_t count and that many TableChecks precede the
+// items. No bit is free in both gets and writes.
+constexpr uint8_t GetTableChecksFlag(FrameType type) {
+  return type == FrameType::kWrite ? 64 : 128;
+}
 
 struct FrameHeader {
   uint8_t magic = kBatchMagic;
@@ -101,6 +106,15 @@ struct ClockClaim {
   uint64_t max_lost_time_ns = 0;
 };
 
+// What the client expects of a table. A cluster that has returned to an older copy can have given
+// the ID to another one.
+struct TableCheck {
+  uint64_t table_id = 0;
+  uint64_t checksum = 0;  // Of ComputeTableChecksum().
+
+  bool operator==(const TableCheck&) const = default;
+};
+
 enum class ErrorCode : uint8_t {
   kMalformed = 1,
   kUnsupportedVersion = 2,
@@ -110,6 +124,7 @@ enum class ErrorCode : uint8_t {
   kPermissionDenied = 6,
   kTlsRequired = 7,
   kWrongCluster = 8,  // The password is pinned to another cluster.
+  kOtherTable = 9,    // The TableCheck that has failed precedes the message.
 };
 
 struct WriteItemHeader {

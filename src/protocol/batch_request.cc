@@ -42,7 +42,9 @@ std::optional<FrameError> CheckRequestHeader(const FrameHeader& header) {
       (may_use_followers ? kFollowerReadsFlag : 0) |
       (header.type == FrameType::kHello ? kKeepAliveFlag : 0) |
       (is_get ? kHedgingFlag | kLeaderlessFlag | kClockFlag | kRepeatedGetFlag | kRowKeysFlag : 0) |
-      (header.type >= FrameType::kGet && !is_catalog_request ? kTimingFlag : 0);
+      (header.type >= FrameType::kGet && !is_catalog_request
+           ? kTimingFlag | GetTableChecksFlag(header.type)
+           : 0);
   const int valid_write_flags =
       header.type == FrameType::kWrite ? kLowPriorityFlag | kDelayableFlag : 0;
   if ((header.flags & ~(valid_flags | valid_write_flags)) != 0) {
@@ -69,6 +71,7 @@ std::optional<FrameError> CheckRequestBody(const FrameHeader& header, std::strin
   ByteReader reader(body);
   ReadRequestTiming(header, reader);
   ReadClockClaim(header, reader);
+  ReadTableChecks(header, reader);
   switch (header.type) {
     case FrameType::kGet:
     case FrameType::kGetWithExpiry:

@@ -34,6 +34,12 @@ inline ClockClaim ReadClockClaim(const FrameHeader& header, ByteReader& reader) 
   return (header.flags & kClockFlag) != 0 ? reader.ReadFixed<ClockClaim>() : ClockClaim{};
 }
 
+// Returns the encoded TableChecks. Requires: ReadClockClaim() precedes it.
+inline std::string_view ReadTableChecks(const FrameHeader& header, ByteReader& reader) {
+  if ((header.flags & GetTableChecksFlag(header.type)) == 0) return {};
+  return reader.ReadBytes(size_t{reader.ReadFixed<uint32_t>()} * sizeof(TableCheck));
+}
+
 // Decodes one item of a kGet or kGetWithExpiry frame, or fails `reader`.
 inline std::string_view ReadGetItem(ByteReader& reader) {
   return reader.ReadBytes(reader.ReadFixed<uint16_t>());

@@ -2,7 +2,6 @@
 
 import concurrent.futures
 import contextlib
-import shutil
 import time
 
 import numpy
@@ -10,8 +9,7 @@ import numpy
 from harness.bulk import (ArrayFiles, connect_native_client, get_write_position,
                           import_client_package, kill_process_when, list_tables, make_rows,
                           start_cli)
-from harness.catalog import (ADD_TABLES, FINISH_JOB, RowStatus, begin_job, encode_row_key,
-                             execute_command, put_rows)
+from harness.catalog import RowStatus, encode_row_key, put_rows
 from harness.known_bugs import expect_known_bug, mark_known_bug
 from harness.programs import wait_until
 
@@ -61,36 +59,6 @@ def test_long_iterators_can_be_imported_again_after_a_drop(cluster):
         import_part(0)
         with expect_known_bug(import_client_package().ImportFailedError, "created and written"):
             import_part(100)
-
-
-@mark_known_bug("a row request has only its table's ID, which two histories can both assign")
-def test_handle_of_a_discarded_history_reaches_no_table_with_its_id(cluster, tmp_path):
-    def create_table_after_gap(name):
-        """Stands for two random gaps that end at the same ID."""
-        cluster.run_local("start")
-        token = begin_job(cluster, run_id=1)
-        execute_command(cluster, ADD_TABLES, token, 0, first_id + 2**22)
-        execute_command(cluster, FINISH_JOB, token, 0)
-        with connect_native_client(cluster) as new_client:
-            new_client.create_table(name, "int8", 1)
-        return wait_until(lambda: client.open_table(name))
-
-    cluster.create(cores=1)
-    with connect_native_client(cluster) as client:
-        first_id = client.create_table("first", "int8", 1).version
-        cluster.kill_processes(0, 1, 2, ETCD)
-        cluster.programs.run_command("cp", "-a", cluster.directory, tmp_path / "copy")
-        lost_table = create_table_after_gap("lost")
-        cluster.kill_processes(0, 1, 2, ETCD)
-        shutil.rmtree(cluster.directory)
-        (tmp_path / "copy").rename(cluster.directory)
-        table = create_table_after_gap("other")
-        assert table.version == lost_table.version
-        with contextlib.suppress(import_client_package().TableDroppedError):
-            lost_table.put_rows([1], numpy.ones((1, 1), "int8"))
-        is_written = table.get_rows([1])[1].any()
-    with expect_known_bug():
-        assert not is_written
 
 
 @mark_known_bug("without etcd, a freeze ends only once every node that is not marked down agrees")

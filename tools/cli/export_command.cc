@@ -124,7 +124,8 @@ void RunExport(const ExportFlags& flags) {
   output.RunScan(client,
                  {.key_prefix = info.GetKeyPrefix(),
                   .max_key_size = info.GetKeyBytes(),
-                  .is_table_scan = true},
+                  .is_table_scan = true,
+                  .table_checksum = info.ComputeChecksum()},
                  "rows", write_row, [&] {
                    ids.Flush();
                    rows.Flush();

@@ -17,6 +17,24 @@ room for 4,096 gaps (`test_second_restore_of_a_key_with_the_highest_table_id_sti
 
 **Cost.** Two histories that create `n` tables together collide with a probability of about `n` in a million. The range of recently forgotten IDs grows from 2^16 to 2^22, which a random key meets with a probability of 2^-42. The IDs last for about three million controller processes. An old handle whose ID is above the new ones times out instead of getting `TableDroppedError`.
 
-**What remains.** That collision. A row request has only the 41 bits of its table's ID, and the copy knows nothing of the discarded history. A gap that follows the wall clock only moves the collisions to other times. A client could compare its handles' names after it has lost all nodes, but that would put a catalog query before the row calls, and miss an equal name. I did not build it.
+## The collision that remained
 
-**Tests.** `test_handle_and_token_of_a_discarded_history_reach_nothing`. `test_handle_of_a_discarded_history_reaches_no_table_with_its_id` forces equal gaps, and is expected to fail.
+**No rule for IDs can exclude it.** The copy knows nothing of the discarded history, so both histories draw their gap from the same distribution. With at most 2^20 values, two draws are equal with a probability of at least 2^-20. A gap that follows the wall clock within that bound only moves the collisions to other times, and an unbounded one is the larger gap that is rejected above.
+
+**Fix.** The client says which table it means. Each request of a handle carries a checksum of the name, dtype, dimension and ID size of each of its tables. A node that serves another table with that ID refuses the frame. The client fails that table's items with `kTableDropped`, and sends the others again. Scans and change streams of a table carry the check too. A drop names its table already, and a publication the one that it replaces.
+
+The test then showed the same mistake in the client. Python kept one handle for each ID, so a newly opened table got the schema of the discarded one; it now compares the schemas. A call merges equal rows by ID, so it refuses two different tables with one ID.
+
+A table of equal ID, name and shape passes, whatever its training options. To the handle, it is the same version with the rows of the kept history, which is what every handle from before the copy gets.
+
+| Considered | Why not |
+|---|---|
+| A random tag for each table | It changes the catalog, dumps, `TableInfo` and pickles, only to refuse that last case. |
+| A catalog query after the loss of all connections | Row calls would then need a quorum of the nodes. |
+| A check only once per connection | It saves bytes, but needs state in the client that must be right across reconnections. |
+
+**Cost.** A request has 4 more bytes, and 16 for each table that it has rows of. The node makes one hash lookup for each; the time was not measured. A node that does not know one of the tables yet refuses the whole frame for a retry, instead of only those rows. So a handle whose ID the kept history has not reached makes the other rows of its call time out too.
+
+**What remains.** Requests that have only a number or a key are not checked: a raw key, a scan without `table_checksum`, or a dump in progress. Imports and restores have their writer token. The first publication of a name replaces nothing, so an old handle could still publish the first staged version of another name.
+
+**Tests.** `test_handle_and_token_of_a_discarded_history_reach_nothing`. `test_handle_of_a_discarded_history_reaches_no_table_with_its_id` forces equal gaps. `TableCheckConfirmsNoGuessOfAHiddenName`.

@@ -1,5 +1,7 @@
 #include "client/core/call.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <bit>
 
@@ -7,6 +9,7 @@
 #include "base/checksum.h"
 #include "base/instrumentation.h"
 #include "client/core/scan_codec.h"
+#include "protocol/catalog/row_key.h"
 #include "protocol/slot_hash.h"
 
 namespace slotkv::client {
@@ -92,6 +95,11 @@ bool ValidateItem(WriteItem& item, const Batch& batch) {
 
 }  // namespace
 
+std::optional<protocol::TableCheck> MakeTableCheck(std::string_view key_prefix, uint64_t checksum) {
+  if (checksum == 0) return std::nullopt;
+  return protocol::TableCheck{protocol::DecodeRowKeyPrefix(key_prefix), checksum};
+}
+
 void Batch::SetAllStatuses(Status status) const {
   for (GetItem& item : gets) {
     item.status = status;
@@ -123,6 +131,8 @@ void Call::Start(const Batch& batch, std::vector<ItemIndex>& hash_table) {
       for (Item& item : items_) item.encoded_size += sizeof(protocol::RowUpdate);
     }
   } else if (IsScan()) {
+    batch_.table_check =
+        MakeTableCheck(batch.scan_options->key_prefix, batch.scan_options->table_checksum);
     AddScans();
   } else if (IsStream()) {
     for (const StreamRequest& request : batch.stream_requests) {
@@ -179,6 +189,29 @@ void Call::AddScans() {
          .slot = item.cursor.slot,
          .is_unfinished = ValidateScanItem(*batch_.scan_options, item)});
   }
+}
+
+std::optional<protocol::TableCheck> Call::FindTableCheck(ItemIndex index) const {
+  return batch_.table_runs.empty() ? batch_.table_check : FindTableRun(index).check;
+}
+
+char* Call::StoreTableChecks(char* destination, std::span<const ItemIndex> items) const {
+  if (batch_.table_check)
+    return StoreFixed(StoreFixed(destination, uint32_t{1}), *batch_.table_check);
+  absl::InlinedVector<const TableRun*, 64> runs;
+  size_t begin_index = 0;
+  size_t end_index = 0;
+  for (const ItemIndex index : items) {
+    if (index >= begin_index && index < end_index) continue;
+    begin_index = index;
+    end_index = runs.emplace_back(&FindTableRun(index))->end_index;
+  }
+  // The items of a retry are in any order.
+  std::ranges::sort(runs);
+  runs.erase(std::ranges::unique(runs).begin(), runs.end());
+  destination = StoreFixed(destination, static_cast<uint32_t>(runs.size()));
+  for (const TableRun* const run : runs) destination = StoreFixed(destination, run->check);
+  return destination;
 }
 
 char* Call::StoreGet(char* destination, ItemIndex index) const {

@@ -37,6 +37,15 @@ struct StreamRequest {
   Instant reply_time;
 };
 
+// The table of the items of a batch from the end of the previous run up to `end_index`.
+struct TableRun {
+  protocol::TableCheck check;
+  size_t end_index = 0;  // Exclusive.
+};
+
+// Returns the check of the table whose rows have `key_prefix`, or nullopt if `checksum` is zero.
+std::optional<protocol::TableCheck> MakeTableCheck(std::string_view key_prefix, uint64_t checksum);
+
 // What a caller submits. It has only one of gets, writes, scans, stream requests and a catalog
 // request.
 struct Batch {
@@ -52,6 +61,9 @@ struct Batch {
   protocol::WriterToken writer_token = 0;  // If not zero, nodes refuse writes once it is revoked.
   // If it is set, each write has a distinct row key, an operand as its value, and no options.
   protocol::RowUpdate row_update;
+  // Empty, or covers all items. Scans and stream requests have `table_check` instead.
+  std::span<const TableRun> table_runs;
+  std::optional<protocol::TableCheck> table_check;
 
   size_t GetItemCount() const {
     return gets.size() + writes.size() + scans.size() + stream_requests.size() +
@@ -135,6 +147,13 @@ class Call {
   bool IsCatalogRequest() const { return batch_.catalog_request != nullptr; }
   CatalogRequest& GetCatalogRequest() const { return *batch_.catalog_request; }
   bool HasRowKeys() const { return batch_.has_row_keys; }
+  // Returns the size that StoreTableChecks() needs at most, or 0 if the batch has no checks.
+  size_t GetMaxTableCheckBytes() const {
+    const size_t count = batch_.table_check ? 1 : batch_.table_runs.size();
+    return count == 0 ? 0 : sizeof(uint32_t) + count * sizeof(protocol::TableCheck);
+  }
+  // Returns nullopt if the batch has no checks.
+  std::optional<protocol::TableCheck> FindTableCheck(ItemIndex index) const;
   protocol::FrameType GetFrameType() const {
     if (IsCatalogRequest()) return GetCatalogRequest().type;
     if (IsScan()) return protocol::FrameType::kScan;
@@ -170,6 +189,8 @@ class Call {
   }
   void ClearAwaitedNodes();
 
+  // Encodes the checks of the tables of `items`, and returns the address that follows them.
+  char* StoreTableChecks(char* destination, std::span<const ItemIndex> items) const;
   // Each encodes one attempt and returns the address that follows it.
   char* StoreGet(char* destination, ItemIndex index) const;
   char* StoreScan(char* destination, ItemIndex index) const;
@@ -234,6 +255,10 @@ class Call {
   template <typename UserItem>
   void AddItems(std::span<UserItem> user_items, std::vector<ItemIndex>& hash_table);
   void AddScans();
+  // Requires: the batch has `table_runs`.
+  const TableRun& FindTableRun(ItemIndex index) const {
+    return *std::ranges::upper_bound(batch_.table_runs, index, {}, &TableRun::end_index);
+  }
 
   Batch batch_;
   std::vector<Item> items_;

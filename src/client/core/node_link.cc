@@ -224,6 +224,10 @@ void NodeLink::QueueRequestFrame(const Request& request, Instant now) {
                                      ToNanoseconds(bound->max_start_time - send_time)};
     end = StoreFixed(end, request.HasClockClaim() ? claim : protocol::ClockClaim{});
   }
+  if (!request.items.empty() && call.GetMaxTableCheckBytes() > 0) {
+    flags |= protocol::GetTableChecksFlag(call.GetFrameType());
+    end = call.StoreTableChecks(end, request.items);
+  }
   if (call.IsWrite() && context_.has_low_write_priority) flags |= protocol::kLowPriorityFlag;
   if (call.is_delayable) flags |= protocol::kDelayableFlag;
   if (call.IsGet() && call.HasRowKeys()) flags |= protocol::kRowKeysFlag;
@@ -487,10 +491,17 @@ bool NodeLink::HandleError(uint32_t tag, std::string_view body) {
     }
     return true;
   }
+  ByteReader reader(body.substr(1));
+  const auto failed_check = code == ErrorCode::kOtherTable
+                                ? reader.ReadFixed<protocol::TableCheck>()
+                                : protocol::TableCheck{};
+  if (!reader.IsValid()) return false;
   for (const ItemIndex index : request->items) {
     if (!request->IsAwaited(index)) continue;
     request->call->RecordRefusal(index);
-    if (code == ErrorCode::kOverloaded) {
+    if (code == ErrorCode::kOtherTable && request->call->FindTableCheck(index) == failed_check) {
+      FinishItem(*request->call, index, Status::kTableDropped);
+    } else if (code == ErrorCode::kOverloaded || code == ErrorCode::kOtherTable) {
       ReturnItem(*request, index, /*affects_other_keys=*/true);
     } else {
       FinishItem(*request->call, index, ConvertErrorCode(code));

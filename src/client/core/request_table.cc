@@ -16,7 +16,8 @@ void RequestTable::QueueEmptyRequest(Call& call) {
   request.call_generation = call.GetGeneration();
   request.items.clear();
   request.max_frame_bytes = sizeof(protocol::FrameHeader) + sizeof(protocol::RequestTiming) +
-                            (call.IsGet() ? sizeof(protocol::ClockClaim) : 0);
+                            (call.IsGet() ? sizeof(protocol::ClockClaim) : 0) +
+                            call.GetMaxTableCheckBytes();
 }
 
 void RequestTable::TrimFirstQueuedRequest() {

@@ -27,7 +27,9 @@ void CheckCursor(Client& client, const StreamCursor& cursor, std::string_view pa
 }  // namespace
 
 ChangeOptions ChangeOptions::ForTable(const TableInfo& table) {
-  return {.key_prefix = table.GetKeyPrefix(), .is_table_stream = true};
+  return {.key_prefix = table.GetKeyPrefix(),
+          .is_table_stream = true,
+          .table_checksum = table.ComputeChecksum()};
 }
 
 ChangeStream::ChangeStream(Client& client, ChangeOptions options, StreamCursor since,

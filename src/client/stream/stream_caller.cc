@@ -81,8 +81,11 @@ StreamRequest StreamCaller::MakeRequest(NodeId node, protocol::StreamItemHeader 
 
 void StreamCaller::ExecuteRound(std::span<StreamRequest> requests) const {
   const Duration timeout = std::min({deadline_ - GetTime(), timeout_ / 3, kMaxRoundDuration});
-  BatchAccess::Execute(client_, {.stream_requests = requests},
-                       std::chrono::ceil<std::chrono::microseconds>(timeout));
+  BatchAccess::Execute(
+      client_,
+      {.stream_requests = requests,
+       .table_check = MakeTableCheck(options_.key_prefix, options_.table_checksum)},
+      std::chrono::ceil<std::chrono::microseconds>(timeout));
 }
 
 void StreamCaller::ReadPositions(std::span<PositionItem> items) const {

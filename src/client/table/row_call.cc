@@ -70,8 +70,25 @@ void RowCall::AddPart(const RowsToPut& request) {
                     request.statuses,
                     id_word_count,
                     row_bytes,
-                    unsent_count_});
+                    unsent_count_,
+                    table.checksum_});
   unsent_count_ += row_count;
+}
+
+void RowCall::CheckTableIds() const {
+  absl::InlinedVector<std::pair<uint64_t, uint64_t>, 64> checksums;  // Each follows its table's ID.
+  for (const Part& part : parts_) {
+    // The tables of other clusters share the ID 0, and every row of theirs fails.
+    if (part.info->table_id != 0) checksums.emplace_back(part.info->table_id, part.table_checksum);
+  }
+  std::ranges::sort(checksums);
+  const auto* const conflict = std::ranges::adjacent_find(
+      checksums, [](auto left, auto right) { return left.first == right.first && left != right; });
+  if (conflict == checksums.end()) return;
+  throw TableError(TableError::Code::kInvalidArgument,
+                   fmt::format("two different tables have the version {}; the cluster has returned "
+                               "to an older copy, so open them again",
+                               conflict->first));
 }
 
 protocol::RowUpdate RowCall::GetRowUpdate() const {
@@ -142,6 +159,7 @@ void RowCall::UpdateTimeout() {
 }
 
 void RowCall::BuildItems() {
+  table_runs_.clear();
   keys_.resize(std::min(unsent_count_, kMaxBatchRowCount));
   IsGet() ? gets_.reserve(keys_.size()) : writes_.reserve(keys_.size());
   std::span<protocol::RowKeyBuffer> free_keys = keys_;
@@ -161,6 +179,10 @@ void RowCall::BuildItems() {
       } else {
         writes_.push_back(MakeWriteItem(part, row, key));
       }
+    }
+    if (row_count > 0) {
+      table_runs_.push_back(
+          {{part.info->table_id, part.table_checksum}, gets_.size() + writes_.size()});
     }
     unsent_count_ -= row_count;
     // A later request for the same table must not overtake the remaining rows.

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <memory>
 #include <optional>
 #include <span>
@@ -42,6 +44,7 @@ class RowCall {
       AddPart({request.table, request.ids, request.rows, request.statuses});
       if constexpr (!std::is_const_v<Byte>) parts_.back().output_rows = request.rows;
     }
+    if (parts_.size() > 1) CheckTableIds();
     if (IsUpdate()) MergeOperands();
   }
 
@@ -65,6 +68,7 @@ class RowCall {
     size_t id_word_count = 1;
     size_t row_bytes = 0;        // For an update, the size of an operand.
     size_t first_row_index = 0;  // Among the rows of all requests.
+    uint64_t table_checksum = 0;
     size_t sent_count = 0;
     size_t finished_count = 0;
   };
@@ -79,10 +83,16 @@ class RowCall {
   }
   protocol::RowUpdate GetRowUpdate() const;
   Batch GetBatch() {
-    return {.gets = gets_, .writes = writes_, .has_row_keys = true, .row_update = GetRowUpdate()};
+    return {.gets = gets_,
+            .writes = writes_,
+            .has_row_keys = true,
+            .row_update = GetRowUpdate(),
+            .table_runs = table_runs_};
   }
 
   void AddPart(const RowsToPut& request);
+  // Throws TableError if two different tables have one ID, since their rows would be merged.
+  void CheckTableIds() const;
   void MergeOperands();
   // Takes the results of the previous batch. Returns false if the call is finished.
   bool PrepareNextBatch();
@@ -106,6 +116,7 @@ class RowCall {
   std::vector<GetItem> gets_;
   std::vector<WriteItem> writes_;
   std::vector<protocol::RowKeyBuffer> keys_;
+  absl::InlinedVector<TableRun, 1> table_runs_;
 };
 
 }  // namespace slotkv::client

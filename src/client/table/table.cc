@@ -26,7 +26,9 @@ RowCall::Options MakeGradientOptions(RowCall::TimeoutScope scope, Client::Timeou
 }  // namespace
 
 Table::Table(Client& client, TableInfo info)
-    : client_(&client), info_(std::make_shared<TableInfo>(std::move(info))) {}
+    : client_(&client),
+      info_(std::make_shared<TableInfo>(std::move(info))),
+      checksum_(info_->ComputeChecksum()) {}
 
 const TableInfo& Table::GetInfo() const { return *info_; }
 

@@ -60,6 +60,13 @@ std::string TableInfo::GetKeyPrefix() const { return protocol::EncodeRowKeyPrefi
 
 size_t TableInfo::GetKeyBytes() const { return protocol::GetRowKeyBytes(schema.GetIdWordCount()); }
 
+uint64_t TableInfo::ComputeChecksum() const {
+  return protocol::ComputeTableChecksum({.name = schema.name,
+                                         .dtype = static_cast<protocol::ElementType>(schema.dtype),
+                                         .dimension = static_cast<uint32_t>(schema.dimension),
+                                         .id_bytes = static_cast<uint32_t>(schema.id_bytes)});
+}
+
 std::string TableInfo::EncodeKey(std::span<const uint64_t> id) const {
   protocol::RowKeyBuffer buffer;
   return std::string(protocol::EncodeRowKey(table_id, id.first(schema.GetIdWordCount()), buffer));

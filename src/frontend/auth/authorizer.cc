@@ -59,6 +59,7 @@ Decision Authorizer::AuthorizeFrame(const protocol::FrameHeader& header,
   ByteReader reader(body);
   protocol::ReadRequestTiming(header, reader);
   protocol::ReadClockClaim(header, reader);
+  protocol::ReadTableChecks(header, reader);
   Decision decision = kAllow;
   for (size_t index = 0; index < header.item_count && decision != kDeny; ++index) {
     decision = std::max(decision, AuthorizeItem(header, reader));

@@ -255,6 +255,8 @@ size_t BatchSession::BeginFrame(std::string_view input) {
     FailFrame({ErrorCode::kOverloaded, "timeout expired"});
     return 0;
   }
+  const protocol::ClockClaim claim = protocol::ReadClockClaim(header_, reader);
+  if (!CheckTables(protocol::ReadTableChecks(header_, reader), credential)) return 0;
   const bool has_claim = (header_.flags & protocol::kClockFlag) != 0;
   reports_time_ |= has_claim || connection_.GetClient().expects_keep_alive;
   CoreStats& stats = core_.GetStats();
@@ -269,7 +271,7 @@ size_t BatchSession::BeginFrame(std::string_view input) {
     BeginResults(header_.tag, 0, 0);
     CommitResults(0);
   }
-  read_time_ = ComputeReadTime(timing, protocol::ReadClockClaim(header_, reader));
+  read_time_ = ComputeReadTime(timing, claim);
   remaining_bytes_ = reader.GetRemainder().size();
   item_index_ = 0;
   is_discarding_ = false;
@@ -286,6 +288,30 @@ bool BatchSession::AuthorizeFrame(const NamedCredential& credential, std::string
   FailFrame({decision == Decision::kDeny ? ErrorCode::kPermissionDenied : ErrorCode::kOverloaded,
              authorizer.DescribeRefusal(decision)});
   return false;
+}
+
+bool BatchSession::CheckTables(std::string_view checks, const NamedCredential* credential) {
+  const protocol::TableView& tables = core_.GetTables();
+  for (ByteReader reader(checks); !reader.IsAtEnd();) {
+    const auto check = reader.ReadFixed<protocol::TableCheck>();
+    const KeyStatus status = tables.CompareTable(check);
+    if (status == KeyStatus::kOk) continue;
+    if (status == KeyStatus::kUnavailable) {
+      FailFrame({ErrorCode::kOverloaded,
+                 fmt::format("the node does not know table ID {} yet", check.table_id)});
+      return false;
+    }
+    // The frame has no item of a hidden table, and a refusal would confirm a guess of its name.
+    if (credential != nullptr && Authorizer(*credential, tables.GetNames())
+                                         .AuthorizeKey(protocol::EncodeRowKeyPrefix(check.table_id),
+                                                       Permission::kRead) != Decision::kAllow) {
+      continue;
+    }
+    FailFrame({ErrorCode::kOtherTable, fmt::format("{}table ID {} belongs to another table",
+                                                   AsBytes(check), check.table_id)});
+    return false;
+  }
+  return true;
 }
 
 replication::ReadTime BatchSession::ComputeReadTime(const protocol::RequestTiming& timing,

@@ -38,6 +38,8 @@ class BatchSession final : public Session {
   bool HasFrameExpired() const;
   // Fails the frame of `header_`, and returns false, unless `credential` permits all of its items.
   bool AuthorizeFrame(const NamedCredential& credential, std::string_view body);
+  // The same, unless the encoded TableChecks `checks` hold. `credential` may be null.
+  bool CheckTables(std::string_view checks, const NamedCredential* credential);
 
   replication::ReadTime ComputeReadTime(const protocol::RequestTiming& timing,
                                         const protocol::ClockClaim& claim);

@@ -31,6 +31,7 @@ size_t PrefetchSmallFrames(std::string_view input, ReadStage& stage, storage::Re
     const auto header = LoadFixed<FrameHeader>(input.data() + offset);
     protocol::ReadRequestTiming(header, items);
     protocol::ReadClockClaim(header, items);
+    protocol::ReadTableChecks(header, items);
     for (size_t count = 0; count < kMaxFrameKeyCount && !items.IsAtEnd(); ++count) {
       stage.AddKey(protocol::ReadGetItem(items), 0);
     }

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <charconv>
 
+#include "base/checksum.h"
 #include "protocol/limits.h"
 
 namespace slotkv::protocol {
@@ -83,6 +84,11 @@ std::optional<ElementType> FindElementType(std::string_view name) {
   const auto* const entry = std::ranges::find(kElementTypes, name, &ElementTypeInfo::name);
   if (entry == kElementTypes.end()) return std::nullopt;
   return static_cast<ElementType>(entry - kElementTypes.begin());
+}
+
+uint64_t ComputeTableChecksum(const TableDefinition& table) {
+  return ComputeChecksum(table.name, uint64_t{table.dimension} << 16 | table.id_bytes << 8 |
+                                         static_cast<uint64_t>(table.dtype));
 }
 
 std::string QuoteText(std::string_view text) {

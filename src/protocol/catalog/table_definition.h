@@ -48,6 +48,9 @@ inline size_t GetStoredBytes(const TableDefinition& table) {
   return GetRowBytes(table) + table.optimizer.CountAccumulators(table.dimension) * sizeof(float);
 }
 
+// Covers the name, and what CompareTableDefinitions() compares.
+uint64_t ComputeTableChecksum(const TableDefinition& table);
+
 // Returns `text` for an error message: shortened, escaped and in quotation marks.
 std::string QuoteText(std::string_view text);
 

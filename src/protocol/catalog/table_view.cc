@@ -33,7 +33,8 @@ TableView::TableView(const Catalog& catalog, MapVersion map_version, bool is_fre
       definitions_.push_back(definition);
     const RowLayout layout{static_cast<uint32_t>(GetRowBytes(definition)),
                            static_cast<uint32_t>(GetStoredBytes(definition))};
-    served_tables_[prefix] = {layout, definitions_.size() - 1};
+    served_tables_[prefix] = {layout, definitions_.size() - 1,
+                              ComputeTableChecksum(table.definition)};
   }
   std::ranges::sort(live_versions_);
   // Another node may already have the switch. So the outgoing version must not accept a write, and
@@ -77,6 +78,14 @@ KeyStatus TableView::CheckPossibleRowWrite(const Mutation& mutation) const {
   const bool is_dropped =
       names_.FindTableName(table_id) != nullptr || names_.IsRecentlyForgotten(table_id);
   return is_dropped && mutation.type == MutationType::kPut ? status : KeyStatus::kOk;
+}
+
+KeyStatus TableView::CompareTable(TableCheck check) const {
+  if (check.table_id > last_table_id_) return KeyStatus::kUnavailable;
+  const auto table = served_tables_.find(LoadPrefix(EncodeRowKeyPrefix(check.table_id).data()));
+  return table == served_tables_.end() || table->second.checksum == check.checksum
+             ? KeyStatus::kOk
+             : KeyStatus::kTableDropped;
 }
 
 KeyStatus TableView::CheckToken(WriterToken token) const {

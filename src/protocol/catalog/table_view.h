@@ -82,6 +82,10 @@ class TableView {
     }
     return CheckPossibleRowWrite(mutation);
   }
+  // Returns kTableDropped if another table is served with the ID of `check`, kUnavailable if a
+  // later catalog may assign that ID, and otherwise kOk. Only kUnavailable changes to
+  // kTableDropped.
+  KeyStatus CompareTable(TableCheck check) const;
   // Returns kOk, kTokenRevoked, or kUnavailable for a token that a later catalog may have.
   KeyStatus CheckToken(WriterToken token) const;
 
@@ -103,6 +107,7 @@ class TableView {
   struct ServedTable {
     RowLayout layout;
     size_t definition_index;
+    uint64_t checksum;
   };
 
   absl::flat_hash_map<uint64_t, ServedTable> served_tables_;  // By key prefix.

@@ -38,6 +38,11 @@ void CheckFrame(std::string_view input) {
   if ((header.flags & kTimingFlag) != 0) AppendFixed(encoded_body, timing);
   const ClockClaim claim = ReadClockClaim(header, reader);
   if ((header.flags & kClockFlag) != 0) AppendFixed(encoded_body, claim);
+  const std::string_view checks = ReadTableChecks(header, reader);
+  if ((header.flags & GetTableChecksFlag(header.type)) != 0) {
+    AppendFixed(encoded_body, static_cast<uint32_t>(checks.size() / sizeof(TableCheck)));
+    encoded_body.append(checks);
+  }
   for (size_t index = 0; index < header.item_count; ++index) {
     if (is_get) {
       const std::string_view key = ReadGetItem(reader);

@@ -25,6 +25,7 @@ struct RequestFrame {
   std::vector<RequestItem> items;
   protocol::RequestTiming timing;
   protocol::ClockClaim clock_claim;
+  std::string table_checks;
 };
 
 // Removes the first frame from `input`, if it is complete.
@@ -38,6 +39,7 @@ inline std::optional<RequestFrame> TakeRequestFrame(std::string& input) {
   ByteReader reader(frame.body);
   frame.timing = protocol::ReadRequestTiming(frame.header, reader);
   frame.clock_claim = protocol::ReadClockClaim(frame.header, reader);
+  frame.table_checks = protocol::ReadTableChecks(frame.header, reader);
   for (uint32_t index = 0; index < frame.header.item_count; ++index) {
     RequestItem& item = frame.items.emplace_back();
     if (frame.header.type == protocol::FrameType::kGet) {

@@ -289,6 +289,29 @@ TEST_F(NamedCredentialTest, RefusedFrameHasNoEffect) {
   EXPECT_TRUE(GetNode().submitted_writes.empty());
 }
 
+TEST_F(NamedCredentialTest, TableCheckConfirmsNoGuessOfAHiddenName) {
+  const auto encode_get = [](uint32_t tag, TableId table_id) {
+    std::string body;
+    AppendFixed(body, uint32_t{1});
+    AppendFixed(body, protocol::TableCheck{table_id, /*checksum=*/1});
+    body += EncodeGets(0, {"motd"}).substr(sizeof(protocol::FrameHeader));
+    std::string frame = EncodeFrame(FrameType::kGet, tag, 1, body);
+    frame[offsetof(protocol::FrameHeader, flags)] =
+        static_cast<char>(protocol::GetTableChecksFlag(FrameType::kGet));
+    return frame;
+  };
+  TestClient& client = Connect();
+  client.Send(EncodeFrame(FrameType::kHello, 1, 0, "secret") + encode_get(2, kReadableTable) +
+              encode_get(3, kLaterTable) + encode_get(4, kHiddenTable));
+  EXPECT_EQ(client.ReadFrame().header.type, FrameType::kHelloReply);
+  for (const ErrorCode expected : {ErrorCode::kOtherTable, ErrorCode::kOverloaded}) {
+    const Frame refusal = client.ReadFrame();
+    EXPECT_EQ(refusal.header.type, FrameType::kError);
+    EXPECT_EQ(refusal.body.front(), static_cast<char>(expected));
+  }
+  EXPECT_EQ(client.ReadResults(4, 1).at(0).status, protocol::KeyStatus::kNotFound);
+}
+
 TEST_F(NamedCredentialTest, CredentialWithoutPatternsRunsNoCommandThatReadsOrWrites) {
   SetPolicy(MakePolicy(NamedCredential("empty")));
   TestClient& client = ConnectWithResp();

@@ -51,7 +51,7 @@ TEST(BatchRequestTest, OnlyMagicAndVersionErrorsAreFatal) {
   EXPECT_TRUE(CheckRequestHeader({.magic = '*', .type = FrameType::kGet}).value().is_fatal);
   EXPECT_TRUE(CheckRequestHeader({.version = 1, .type = FrameType::kGet}).value().is_fatal);
   EXPECT_FALSE(CheckRequestHeader({.type = FrameType::kError}).value().is_fatal);
-  EXPECT_FALSE(CheckRequestHeader({.type = FrameType::kGet, .flags = 128}).value().is_fatal);
+  EXPECT_FALSE(CheckRequestHeader({.type = FrameType::kGetRoutes, .flags = 128}).value().is_fatal);
   EXPECT_FALSE(CheckRequestHeader({.type = FrameType::kWrite, .flags = 1}).value().is_fatal);
   EXPECT_FALSE(CheckRequestHeader({.type = FrameType::kGet, .flags = kFollowerReadsFlag}));
 }
