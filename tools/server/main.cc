@@ -109,8 +109,10 @@ void ReloadSecurity(const ServerConfigLoader& loader, ServerConfig& running_conf
   spdlog::error("The reload failed, and changed nothing: {}", error.what());
 }
 
-// Returns the exit status, or nullopt if the program must start again.
-std::optional<int> RunNode(ServerConfig config, const ServerConfigLoader& loader) {
+// Returns the exit status, or nullopt if the program must start again, with `added_argument` unless
+// that is empty.
+std::optional<int> RunNode(ServerConfig config, const ServerConfigLoader& loader,
+                           std::string& added_argument) {
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);
   const sigset_t signals = BlockSignals({SIGTERM, SIGINT, SIGHUP, kExitSignal});
@@ -164,6 +166,14 @@ std::optional<int> RunNode(ServerConfig config, const ServerConfigLoader& loader
     spdlog::warn("{}; starting again", std::string(status.message()));
     return std::nullopt;
   }
+  // A larger disk takes memory from the index. It is stored only once the recovery has succeeded.
+  if (const std::optional<uint64_t> disk_bytes = FindFormerDiskLimit(config);
+      disk_bytes && absl::IsResourceExhausted(status) && !is_shutting_down) {
+    spdlog::error("{}; starting again with the former `disk` of {} bytes instead of {}",
+                  std::string(status.message()), *disk_bytes, config.node.disk_bytes);
+    added_argument = fmt::format("--disk={}", *disk_bytes);
+    return std::nullopt;
+  }
   if (control::IsRegistrationRefused(status)) {
     fmt::print(stderr, "slotkv-server: {}\n", std::string(status.message()));
     return EX_CONFIG;  // The systemd unit does not restart the process after this status.
@@ -200,9 +210,13 @@ int RunProgram(int argc, char** argv) {
     spdlog::set_level(config.log_level);
     ConfigureDescriptorLimit(config);
     const std::vector<int> cpus = GetAvailableCpus();
-    if (const std::optional<int> status = RunNode(std::move(config), loader)) return *status;
+    std::string added_argument;
+    if (const auto status = RunNode(std::move(config), loader, added_argument)) return *status;
     SetAvailableCpus(cpus);
-    execvp(argv[0], argv);
+    std::vector<char*> arguments(argv, argv + argc);
+    if (!added_argument.empty()) arguments.push_back(added_argument.data());
+    arguments.push_back(nullptr);
+    execvp(argv[0], arguments.data());
     ThrowSystemError("cannot start again");
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? EXIT_SUCCESS : EXIT_FAILURE;

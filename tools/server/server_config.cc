@@ -291,6 +291,19 @@ void ConfigureReadMode(Config& config) {
 
 }  // namespace
 
+std::optional<uint64_t> FindFormerDiskLimit(const ServerConfig& config) {
+  const auto layout = ReadLayout(config);
+  if (!layout.ok()) return std::nullopt;
+  const storage::Geometry& geometry = layout->geometry;
+  const auto get_limit = [&](uint64_t segment_count) {
+    return RoundUp(geometry.GetSegmentOffset(segment_count), geometry.page_bytes) *
+               geometry.partition_count +
+           config.node.map_file_bytes;
+  };
+  if (config.node.disk_bytes < get_limit(geometry.segment_count + 1)) return std::nullopt;
+  return get_limit(geometry.segment_count);
+}
+
 ServerConfigLoader::ServerConfigLoader(CLI::App& app, ResourceLimits limits)
     : limits_(std::move(limits)) {
   app.add_option("--config", config_path_, "TOML file; the key of --peer-listen is peer_listen");

@@ -28,6 +28,9 @@ struct ServerConfig {
   spdlog::level::level_enum log_level = spdlog::level::info;
 };
 
+// Returns the `disk` of the data directory's present size, or nullopt unless `config` enlarges it.
+std::optional<uint64_t> FindFormerDiskLimit(const ServerConfig& config);
+
 class ServerConfigLoader {
  public:
   // Adds `--config` and a flag for each key to `app`, which must not parse after this object ends.
