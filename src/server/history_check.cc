@@ -4,7 +4,6 @@
 
 #include "control/confirmation/superseded_epochs.h"
 #include "protocol/slot_hash.h"
-#include "storage/format/layout_file.h"
 
 namespace slotkv::server {
 
@@ -21,9 +20,11 @@ std::vector<LogEnd> ListLogEnds(const storage::Partition& partition, size_t part
 
 absl::Status CheckLogEnd(LogEnd end, size_t partition_index, const protocol::SlotMap& map) {
   if (!control::IsEpochUnknown(map, end.slot, end.epoch)) return absl::OkStatus();
-  return storage::MakeDirectoryError(fmt::format(
+  return absl::DataLossError(fmt::format(
       "partition-{}.data has an entry of slot {} in epoch {}, which etcd's slot map does not "
-      "know, as after the cluster has returned to an older copy",
+      "know. If only etcd was restored, keep the file: start the other nodes, then this one "
+      "again, and run `slotkv cluster restore-metadata`. If the nodes have returned to an older "
+      "copy too, restore that copy of the file, or move it away to rebuild it from the peers",
       partition_index, end.slot, end.epoch));
 }
 

@@ -5,10 +5,11 @@ import shutil
 
 import pytest
 
-from harness.programs import wait_until
+from harness.programs import TIMEOUT_SECONDS, finish_process, wait_until
 
 PARTITION_FILE = "partition-0.data"
 SPARE_NODE = 3
+ETCD_INDEX = 3  # Without a spare node.
 MAX_VERSION_GAP = 2**20  # A node's start skips a random count of map versions.
 
 
@@ -113,3 +114,34 @@ def test_discarded_history_below_pending_epochs_reverts_no_write(cluster, tmp_pa
     if not has_slot_maps:
         (cluster.get_data_directory(2) / "slot_maps").unlink()
     check_refusal_and_recovery(cluster)
+
+
+def is_etcd_fenced(cluster):
+    """Returns whether a node has stored its slot map in etcd, for which the command then waits."""
+    result = cluster.run_cli("cluster", "restore-metadata", "--timeout", 2, expected_status=1)
+    return "have not stored their slot maps" in result.stderr
+
+
+def test_current_file_is_kept_if_only_etcd_and_slot_maps_are_lost(cluster, tmp_path):
+    """Until another node has fenced the restored etcd, its map looks like that of a cold copy."""
+    cluster.create(cores=1)
+    node_command, etcd_command = (
+        process.cmdline() for process in cluster.get_processes(2, ETCD_INDEX))
+    etcd_directory = cluster.get_local_status()["etcd"][0]["data_directory"]
+    cluster.run_local("stop")
+    cluster.programs.run_command("cp", "-a", etcd_directory, tmp_path / "etcd")
+    write_value(cluster, "acknowledged")
+    shutil.rmtree(etcd_directory)
+    (tmp_path / "etcd").rename(etcd_directory)
+    (cluster.get_data_directory(2) / "slot_maps").unlink()
+    cluster.programs.start_process(*etcd_command, "--logger=zap", "--log-level=error")
+    result = finish_process(cluster.start_server(2, node_command), expected_status=1)
+    assert "If only etcd was restored, keep the file" in result.stderr
+
+    for node in 0, 1:
+        cluster.run_local("start-node", "--node", node)
+    wait_until(lambda: is_etcd_fenced(cluster))
+    cluster.run_local("start-node", "--node", 2)
+    cluster.run_cli("cluster", "restore-metadata", "--timeout", TIMEOUT_SECONDS)
+    cluster.wait_until_settled()
+    assert cluster.connect_to_cluster().get("key") == b"acknowledged"

@@ -35,6 +35,8 @@
 | A list for each slot | The largest map would exceed etcd's limit for a request. One list has a few hundred bytes at most. |
 | Refusing only epochs above the map's version | The first fix, which restarts bypass. |
 
+**An independent model tester** met the opposite error. All nodes stop, etcd alone is restored, and a node without its present `slot_maps` starts first. Until another node fences etcd, that node cannot tell the case from a cold copy, so it exits. Its advice was to empty the directory, which would have deleted a current replica. The error now names both cases and `restore-metadata` (`test_current_file_is_kept_if_only_etcd_and_slot_maps_are_lost`). Waiting instead of exiting would leave a node with a discarded file waiting for ever.
+
 **What remains.** Epochs are only numbers. If the random gaps give the file exactly the epochs of this history, it passes: a chance of about one in a million for each epoch that the map names. A list of over 64 ranges joins the closest ones, and then accepts the epochs between them. That takes 64 restarts during which one slot never activates. A map of an earlier format stands for all epochs up to its version, until its pending configurations are active.
 
 **Cost.** Map format 5. One more pass over the ranges for each map. One pass over the slots at the start, and 16 bytes for each until the registration. A node that has lost `slot_maps` while etcd was rolled back is refused until `restore-metadata`. A node that `restore-metadata --force` has discarded can be refused until its slots have a new configuration.
