@@ -206,3 +206,17 @@ def test_write_that_is_probed_before_its_node_detects_a_pause_succeeds(cluster, 
         reply = connection.makefile("rb").readline()
     etcd.resume()
     assert reply == b"+OK\r\n"
+
+
+def test_resumed_node_names_the_same_nodes_to_a_cluster_client(cluster, tmp_path):
+    cluster.create(cores=1)
+    pause_path = restart_with_stoppable_clocks(cluster, [0], tmp_path)
+    leader, etcd = cluster.get_processes(0, 3)
+    etcd.suspend()  # Prevents a failover.
+    client = cluster.connect_to_node(0)
+    shard = client.execute_command("CLUSTER", "SLOTS")
+    suspend_with_clocks([leader], pause_path)
+    leader.resume()
+    later_shard = client.execute_command("CLUSTER", "SLOTS")
+    etcd.resume()
+    assert later_shard == shard

@@ -23,7 +23,7 @@ Writing each such put again with a later time was the alternative. It was reject
 - A Unix time is converted by the wall clock, which may have counted the pause. Its write is anchored at the conversion, and its slot loses the pause.
 - The followers get a stamp that lacks the pause. The slot's next expiring write or change of leader corrects them, but a crash of the leader before that loses the pause.
 
-**The test was weakened twice,** and both changes are undone. Its variant with five nodes had hit [an older stall](probe-seems-to-precede-a-pause.md). It also kept etcd paused during its check, for fear of a failover; no failure was traced to one.
+**The test was weakened twice,** and both changes are undone. Its variant with five nodes had hit [an older stall](probe-seems-to-precede-a-pause.md). It also kept etcd paused during its check, which hid [a refusal by the resumed node](resumed-node-finds-no-primary.md).
 
 **A lead.** A tester read that a run of updates skips the wait. That was true only before the fix of the regression: `CanJoinRun()` now makes each update of a run await its own confirmation.
 

@@ -76,7 +76,7 @@ An independent model reviewer read each change, and ran nothing.
 | Test | Change | Verdict |
 |---|---|---|
 | `test_writes_during_a_pause_of_the_leader_delay_no_other_key` | Its variant with five nodes was removed (c6e83a3f), because of [an older stall](../../bugs/clocks/probe-seems-to-precede-a-pause.md). | Weaker, and undone. The stall is fixed, and the variant passes. |
-| The same | etcd stays paused during its check (2157894f). | Weaker, and undone. etcd resumes before the check again. |
+| The same | etcd stays paused during its check (2157894f). | Weaker, and undone. etcd resumes before the check again, which showed [a bug](../../bugs/clocks/resumed-node-finds-no-primary.md). |
 | The idle pool's test in `test_slow_pipelines.py` | Its deletes precede the loss of the connection. After it, a false match of the filter refused one in 2 of 7 runs. | As strict; another test expects that failure. |
 | `test_scans_of_one_node_after_another_miss_no_moved_slot` | It kills the old leader, and awaits the failover. | As strict |
 | `test_redis_py_recovers_from_a_redirect_to_a_dead_node` | Its set-up sends a write instead of a get, which the followers now answer. | As strict |

@@ -65,7 +65,10 @@ bool ForwardedSession::ExecuteRequest(std::string_view body, Instant now) {
   const Instant deadline = connection_.GetClient().deadline_estimator.EstimateDeadline(
       header_.timing, connection_.GetArrivalTime());
   std::optional<SlotRefusal> refusal = CheckSlot();
-  if (now >= deadline || (is_run_interrupted_ && !SLOTKV_PLANTED_BUG("continue_refused_run"))) {
+  // The requests of a node whose clock has stopped seem expired at first. It retries the others,
+  // but a refused search would change the primary of its client, or leave it without one.
+  const bool has_expired = now >= deadline && header_.type != OperationType::kPrimarySearch;
+  if (has_expired || (is_run_interrupted_ && !SLOTKV_PLANTED_BUG("continue_refused_run"))) {
     refusal = refusal.value_or(SlotRefusal{});
   }
   if (refusal) {
