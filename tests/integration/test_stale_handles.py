@@ -8,37 +8,44 @@ import pytest
 
 from harness.bulk import connect_native_client, import_client_package
 from harness.catalog import ADD_TABLES, FINISH_JOB, begin_job, execute_command
-from harness.programs import wait_until
 
 ETCD_INDEX = 3
 
 
+def save_cluster(cluster, path):
+    cluster.kill_processes(0, 1, 2, ETCD_INDEX)
+    cluster.programs.run_command("cp", "-a", cluster.directory, path)
+
+
+def restore_cluster(cluster, path):
+    cluster.kill_processes(0, 1, 2, ETCD_INDEX)
+    shutil.rmtree(cluster.directory)
+    path.rename(cluster.directory)
+
+
+def start_with_fixed_gap(cluster, first_id):
+    """Stands for random gaps that end at the same ID."""
+    cluster.run_local("start")
+    token = begin_job(cluster, run_id=1)
+    execute_command(cluster, ADD_TABLES, token, 0, first_id + 2**22)
+    execute_command(cluster, FINISH_JOB, token, 0)
+
+
 @pytest.mark.parametrize("name, dtype", [("other", "int8"), ("lost", "uint8")])
 def test_handle_of_a_discarded_history_reaches_no_table_with_its_id(cluster, tmp_path, name, dtype):
-    def create_table_after_gap(name, dtype):
-        """Stands for two random gaps that end at the same ID."""
-        cluster.run_local("start")
-        token = begin_job(cluster, run_id=1)
-        execute_command(cluster, ADD_TABLES, token, 0, first_table.version + 2**22)
-        execute_command(cluster, FINISH_JOB, token, 0)
-        with connect_native_client(cluster) as new_client:
-            new_client.create_table(name, dtype, 1)
-        return wait_until(lambda: client.open_table(name))
-
     slotkv = import_client_package()
     ids = numpy.arange(100)
     rows = numpy.ones((len(ids), 1), "int8")
     cluster.create(cores=1)
     with connect_native_client(cluster) as client:
         first_table = client.create_table("first", "int8", 1)
-        cluster.kill_processes(0, 1, 2, ETCD_INDEX)
-        cluster.programs.run_command("cp", "-a", cluster.directory, tmp_path / "copy")
-        lost_table = create_table_after_gap("lost", "int8")
+        save_cluster(cluster, tmp_path / "copy")
+        start_with_fixed_gap(cluster, first_table.version)
+        lost_table = client.create_table("lost", "int8", 1)
         lost_table.put_rows(ids, rows)
-        cluster.kill_processes(0, 1, 2, ETCD_INDEX)
-        shutil.rmtree(cluster.directory)
-        (tmp_path / "copy").rename(cluster.directory)
-        table = create_table_after_gap(name, dtype)
+        restore_cluster(cluster, tmp_path / "copy")
+        start_with_fixed_gap(cluster, first_table.version)
+        table = client.create_table(name, dtype, 1)
         assert table.version == lost_table.version
         cursor = client.take_cut()
         table.put_rows(ids, numpy.full_like(rows, 7, dtype))
@@ -60,3 +67,18 @@ def test_handle_of_a_discarded_history_reaches_no_table_with_its_id(cluster, tmp
             client.add_rows([(table, ids, rows.astype(dtype)), (lost_table, ids, rows)])
         assert first_table.get_rows(numpy.arange(2 * len(ids)))[1].all()
         assert (table.get_rows(ids)[0] == 7).all()
+
+
+def test_first_publication_of_a_discarded_version_publishes_no_other_table(cluster, tmp_path):
+    cluster.create(cores=1)
+    with connect_native_client(cluster) as client:
+        first_id = client.create_table("first", "int8", 1).version
+        save_cluster(cluster, tmp_path / "copy")
+        start_with_fixed_gap(cluster, first_id)
+        lost_version = client.create_version("lost", "int8", 1)
+        restore_cluster(cluster, tmp_path / "copy")
+        start_with_fixed_gap(cluster, first_id)
+        assert client.create_version("other", "int8", 1).version == lost_version.version
+        with pytest.raises(import_client_package().TableNotFoundError):
+            client.publish([lost_version])
+        assert [table.name for table in client.list_tables()] == ["first"]

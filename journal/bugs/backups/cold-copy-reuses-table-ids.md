@@ -21,7 +21,7 @@ room for 4,096 gaps (`test_second_restore_of_a_key_with_the_highest_table_id_sti
 
 **No rule for IDs can exclude it.** The copy knows nothing of the discarded history, so both histories draw their gap from the same distribution. With at most 2^20 values, two draws are equal with a probability of at least 2^-20. A gap that follows the wall clock within that bound only moves the collisions to other times, and an unbounded one is the larger gap that is rejected above.
 
-**Fix.** The client says which table it means. Each request of a handle carries a checksum of the name, dtype, dimension and ID size of each of its tables. A node that serves another table with that ID refuses the frame. The client fails that table's items with `kTableDropped`, and sends the others again. Scans and change streams of a table carry the check too. A drop names its table already, and a publication the one that it replaces.
+**Fix.** The client says which table it means. Each request of a handle carries a checksum of the name, dtype, dimension and ID size of each of its tables. A node that serves another table with that ID refuses the frame. The client fails that table's items with `kTableDropped`, and sends the others again. Scans and change streams of a table carry the check too. A drop names its table already, and a publication the one that it replaces. A name's first publication replaces none, and did publish another name's version; the client now queries that name first, which costs one query for each such name.
 
 The test then showed the same mistake in the client. Python kept one handle for each ID, so a newly opened table got the schema of the discarded one; it now compares the schemas. A call merges equal rows by ID, so it refuses two different tables with one ID.
 
@@ -35,6 +35,6 @@ A table of equal ID, name and shape passes, whatever its training options. To th
 
 **Cost.** A request has 4 more bytes, and 16 for each table that it has rows of. The node makes one hash lookup for each; the time was not measured. A node that does not know one of the tables yet refuses the whole frame for a retry, instead of only those rows. So a handle whose ID the kept history has not reached makes the other rows of its call time out too.
 
-**What remains.** Requests that have only a number or a key are not checked: a raw key, a scan without `table_checksum`, or a dump in progress. Imports and restores have their writer token. The first publication of a name replaces nothing, so an old handle could still publish the first staged version of another name.
+**What remains.** Requests that have only a number or a key are not checked: a raw key, a scan without `table_checksum`, or a dump in progress. Imports and restores have their writer token.
 
-**Tests.** `test_handle_and_token_of_a_discarded_history_reach_nothing`. `test_handle_of_a_discarded_history_reaches_no_table_with_its_id` forces equal gaps. `TableCheckConfirmsNoGuessOfAHiddenName`.
+**Tests.** `test_handle_and_token_of_a_discarded_history_reach_nothing`. `test_handle_of_a_discarded_history_reaches_no_table_with_its_id` forces equal gaps, as does `test_first_publication_of_a_discarded_version_publishes_no_other_table`. `TableCheckConfirmsNoGuessOfAHiddenName`.

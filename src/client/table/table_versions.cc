@@ -96,6 +96,16 @@ void PublishVersions(Client& client, std::span<const Table> versions,
     const TableRecord* const table = FindTable(catalog, names[index]);
     if (table != nullptr) command.changes[index].replaced_id = table->id;
   }
+  // After a return to a cold copy, another name can have the ID. The catalog notices that only by
+  // the replaced version.
+  for (size_t index = 0; index < names.size(); ++index) {
+    const auto [table_id, replaced_id] = command.changes[index];
+    if (replaced_id != 0) continue;
+    const CatalogReply reply = client::ReadTablesOfName(client, names[index]);
+    if (client::FindServedTable(reply, table_id) == nullptr) {
+      throw TableError(Code::kNotFound, fmt::format("version {} does not exist", table_id));
+    }
+  }
   // A repetition in another order joins the pending publication.
   std::ranges::sort(command.changes, {}, &protocol::VersionChange::table_id);
   client::ChangeCatalog(client, command);
