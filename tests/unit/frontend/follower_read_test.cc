@@ -269,6 +269,8 @@ TEST_F(FrontendTest, FlagsTheResultsOfAHotSlotUntilItsRateFallsBelowASixth) {
 }
 
 TEST_F(FrontendTest, FollowerReadWithoutAClockAwaitsALaterRenewal) {
+  // Both pipelined commands must arrive before the renewal.
+  world_.GetNetwork().GetConditions().fragmentation_probability = 0;
   read_mode_ = replication::ReadMode::kClientClock;
   GetNode().entries["k"].value = "v1";
   GetNode().SetRoute("k", RouteKind::kRedirect);

@@ -65,6 +65,7 @@ TEST_F(StopTest, OtherRespClientsNeedNotAwaitThePipeline) {
   EXPECT_EQ(idle_client.Execute({"PING"}), "+PONG\r\n");
   native_client.Send(EncodeGets(1, {"b"}));
   StopDuringPipeline();
+  SendSlowly(5ms);  // The stop must reach the writer's core before the write does.
   writer.Send("SET c 1\r\n");
   SendSlowly(1200ms);
   TestClient& new_client = Connect();
