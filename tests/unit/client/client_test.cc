@@ -240,7 +240,7 @@ class ClientFanoutTest : public testing::TestWithParam<size_t> {};
 
 TEST_P(ClientFanoutTest, ConcurrentBatchesReadTheirWritesWhileConnectionsClose) {
   std::array<ScriptedServer, 5 * SendQueue::kMinSocketsPerThread> servers;
-  servers.front().SetLeaders(servers);
+  for (ScriptedServer& server : servers) server.SetLeaders(servers);
   ClientOptions options = servers.front().MakeClientOptions();
   options.send_thread_count = GetParam();
   Client client(options);
@@ -260,7 +260,9 @@ TEST_P(ClientFanoutTest, ConcurrentBatchesReadTheirWritesWhileConnectionsClose) 
       std::promise<void> done;
       client.WriteBatchAsync(writes, [&] { done.set_value(); });
       done.get_future().wait();
+      for (const WriteItem& write : writes) ASSERT_EQ(write.status, Status::kOk) << write.key;
       client.GetBatch(gets);
+      for (const GetItem& get : gets) ASSERT_EQ(get.status, Status::kOk) << get.key;
       ASSERT_THAT(values, testing::Each(expected_value));
     }
   };

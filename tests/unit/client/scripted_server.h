@@ -87,6 +87,8 @@ class ScriptedServer {
 
   // Returns false to close the connection.
   bool AppendReplies(const RequestFrame& frame, std::string& output) {
+    // The frames that follow are for another node, and this server does not relay them.
+    if (frame.header.magic == protocol::kTunnelMagic) return false;
     const std::lock_guard lock(mutex_);
     const uint32_t tag = frame.header.tag;
     if (frame.header.type == protocol::FrameType::kHello) {
