@@ -115,6 +115,21 @@ TEST_F(CoreTest, UsesATunnelOnlyWhileTheClientPortDoesNotAnswer) {
   EXPECT_EQ(completions_.count, 4);
 }
 
+TEST_F(CoreTest, UsesATunnelAfterAnOpenConnectionAndTheNextAttemptHaveTimedOut) {
+  std::array items = {GetItem{.key = "a"}};
+  SubmitGets(items);
+  AnswerRequest("n1", KeyStatus::kNotFound);
+  SubmitGets(items);
+  for (int count = 0; count < 4100; ++count, AdvanceTime(milliseconds(1))) {
+    for (const char* const address : {"n0", "n2"}) FindRequest(address);
+  }
+  ASSERT_FALSE(environment_.IsConnected("n1"));
+  const std::string tunnel = environment_.IsConnected("n0+") ? "n0+" : "n2+";
+  EXPECT_EQ(environment_.TakeFrame(tunnel).value().header.magic, protocol::kTunnelMagic);
+  AnswerRequest(tunnel, KeyStatus::kNotFound);
+  EXPECT_EQ(completions_.count, 2);
+}
+
 TEST_F(CoreTest, CatalogRequestAvoidsASilentNodeAndIsRepeatedWhileUnavailable) {
   using protocol::CatalogStatus;
   for (uint64_t version = 1; version <= 8; ++version) {
