@@ -265,7 +265,8 @@ size_t BatchSession::BeginFrame(std::string_view input) {
     core_.GetReadPath().GetHedgeReporter().ReportHedgingClient(connection_.GetArrivalTime());
   }
   if ((header_.flags & protocol::kRepeatedGetFlag) != 0) stats.repeated_batch_count.Add();
-  connection_.GetFlowControl().SetThrottled((header_.flags & protocol::kLowPriorityFlag) != 0 &&
+  connection_.GetFlowControl().SetThrottled(header_.type == FrameType::kWrite &&
+                                            (header_.flags & protocol::kLowPriorityFlag) != 0 &&
                                             core_.GetNode().is_serving_lookups);
   if (header_.item_count == 0) {
     BeginResults(header_.tag, 0, 0);

@@ -523,6 +523,26 @@ TEST_P(LimitsTest, LowPriorityWritesAreThrottledOnlyBesideLookups) {
   EXPECT_EQ(count_writes_in_flight(10, protocol::kLowPriorityFlag), kWriteCount);
 }
 
+TEST_P(LimitsTest, GetsWithTableChecksAreNotThrottledBesideLookups) {
+  FakeNode& node = GetNode();
+  constexpr size_t kKeyCount = 30;
+  node.entries["b"] = {std::string(4 * kKiB, 'v'), /*is_on_flash=*/true};
+  node.flash_delay = 100ms;
+  TestClient& client = Connect();
+  client.Send(EncodeGets(1, {2000, "a"}));
+  client.ReadResults(1, 2000);
+  node.GetFrontend().ApplyLoadReport({}, 600);
+  std::string body(sizeof(uint32_t), '\0');  // The count of the checks.
+  body += EncodeGets(0, {kKeyCount, "b"}).substr(sizeof(protocol::FrameHeader));
+  std::string frame = EncodeFrame(protocol::FrameType::kGet, 2, kKeyCount, body);
+  frame[offsetof(protocol::FrameHeader, flags)] =
+      static_cast<char>(protocol::GetTableChecksFlag(protocol::FrameType::kGet));
+  client.Send(frame);
+  world_.RunFor(90ms);
+  EXPECT_EQ(node.flash_read_count, kKeyCount);
+  EXPECT_EQ(client.ReadResults(2, kKeyCount).at(0).status, KeyStatus::kOk);
+}
+
 TEST_P(LimitsTest, LargeCachedValuesKeepTheirPositionAmongSmallOnes) {
   GetNode().entries = {{"{a}large", {max_value_}}, {"{a}small", {"1"}}};
   const std::vector<std::string> keys = {"{a}small", "{a}large", "{a}absent", "{a}large"};
