@@ -19,6 +19,7 @@ Nor can the entry be dropped: it may be committed, if one follower has returned 
 A retry alone could wait for ever, since only the activation frees that memory. The second copies are now admitted like a pending voter's entries, which have no such limit, and are retried while the partition is busy. They can double the uncommitted memory until the activation.
 
 **What remains.** The keys of those puts in flight are late by the downtime, as argued above. So are all keys if the leader's disk or index is full, or it fails between the steps.
+The same holds if another configuration replaces the pending one between them (`EpochThatIsReplacedBeforeTheClockAdvancesLosesTheDowntime`). By its log, that failed one seed of one build; the simulator's bound does not allow for it.
 An epoch that is not yet active can now have several entries. As under a joint quorum, only the first is checked for a fork.
 
 **Cost.** Such a slot is activated up to 0.2 s later, and a change stream shows those puts twice.

@@ -15,6 +15,7 @@ Each heartbeat now tells since when its sender has had no gap of over 0.5 s. One
 
 - A pause of under 0.5 s still needs most peers, and so does the part before a stall of the running peer.
 - An expiring write that was sent during the pause can be confirmed by the other paused voter, before the third's heartbeat is read. Its slot then loses the pause.
+  To the two, a third that has not answered yet looks like one that has failed, beside which writes must continue. Awaiting it with a timeout [slowed every such write](expiring-write-awaits-a-dead-voter.md) once.
 
 **Cost.** 8 bytes per heartbeat. A node whose clock runs fast, which the guarantees exclude, now also shortens the lives of its peers' keys once it has gained 0.5 s between two samples.
 

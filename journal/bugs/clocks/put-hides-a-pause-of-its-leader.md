@@ -18,10 +18,10 @@ Writing each such put again with a later time was the alternative. It was reject
 
 **A regression.** An independent model tester found that the puts of a hot key waited for up to 64 successors, a median of 114 ms at a round trip of 10 ms. Their run was held until its newest put was confirmed. A run of puts or updates now ends at the last confirmed one (`PutOfAHotKeyAwaitsOnlyTheConfirmationOfItsOwnArrival`).
 
-**What remains** (reasoned, not run). Both cases need a pause that begins within the round trip of a write.
+**What remains.** Both cases need a pause that begins within the round trip of a write.
 
-- A Unix time is converted by the wall clock, which may have counted the pause. Its write is anchored at the conversion, and its slot loses the pause.
-- The followers get a stamp that lacks the pause. The slot's next expiring write or change of leader corrects them, but a crash of the leader before that loses the pause.
+- A Unix time is converted by the wall clock, which may have counted the pause. Every such write was anchored at the conversion, so its slot lost the pause. Now that happens only if the wall clock has stepped ahead since the arrival.
+- The followers get a stamp that lacks the pause. The slot's next expiring write or change of leader corrects them, but a crash of the leader before that loses the pause (`IsLostIfTheLeaderFailsBeforeItsNextStamp`). A leader that crashes before it has learned of its pause can tell nobody. One that has learned of it could send its stamps again; that was not built.
 
 **The test was weakened twice,** and both changes are undone. Its variant with five nodes had hit [an older stall](probe-seems-to-precede-a-pause.md). It also kept etcd paused during its check, which hid [a refusal by the resumed node](resumed-node-finds-no-primary.md).
 

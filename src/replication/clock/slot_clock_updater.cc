@@ -124,15 +124,18 @@ ClockLead SlotClockUpdater::AdoptClock(const Replica& replica) {
     return {};
   }
   const Adoption& adoption = *replica.GetLeadership()->GetAdoption();
-  SlotTimeStamp stamp = core_.ReadSlotClock(replica.slot);
+  // Each reading keeps its own time, so that a later pause counts once it is known.
+  SlotTimeStamp stamp = core_.clocks.ReadClock(replica.slot, Instant());
   // Records of storage formats 2 and 3 have Unix times and no clock.
   if (!stamp.IsSet()) stamp = GetMedianUnixTime(adoption, ReadUnixTime(core_.host));
   for (const Adoption::Answer& answer : adoption.answers) {
-    if (answer.stamp.IsSet() && core_.clocks.HasAllStamps(replica.slot, last, answer.last)) {
-      stamp.slot_time += std::max(answer.stamp.GetOffset() - stamp.GetOffset(), Duration::zero());
+    if (answer.stamp.IsSet() && core_.clocks.HasAllStamps(replica.slot, last, answer.last) &&
+        answer.stamp.GetOffset() > stamp.GetOffset()) {
+      stamp = answer.stamp;
     }
   }
   core_.clocks.AnchorClock(replica.slot, last.sequence, stamp);
+  stamp = core_.ReadSlotClock(replica.slot);
 
   // A voter that has the whole log and has not restarted has a clock that no reboot has set back.
   if (std::ranges::any_of(adoption.answers, [&](const Adoption::Answer& answer) {

@@ -21,6 +21,8 @@ constexpr Duration kMinCommitTimeout = std::chrono::seconds(2);
 constexpr size_t kValuePrefetchDistance = 2;  // In groups.
 // Heartbeats confirm the clock without notifying this core.
 constexpr Duration kClockPollInterval = std::chrono::milliseconds(1);
+// No shorter pause is recorded.
+constexpr Duration kMinWallClockStep = std::chrono::milliseconds(20);
 
 // Returns nullopt unless `operation` is one put or update without a condition.
 std::optional<std::string_view> GetPlainPutKey(const WriteOperation& operation) {
@@ -75,6 +77,7 @@ void WriteAdmission::QueueWrite(WriteOperation& operation, Instant now) {
       operation.unix_expiry_time_ms == 0) {
     operation.unix_expiry_time_ms = LoadFixed<uint64_t>(GetExpiryTimeAddress(operation));
   }
+  if (operation.unix_expiry_time_ms != 0) ReadUnixTimeMs(now);
   // Nothing checks the timestamp of a write without deduplication, so it must not be stored.
   if (operation.request.nonce == 0) operation.request = {};
   // The reply then arrives during the commit window.
@@ -374,12 +377,24 @@ bool WriteAdmission::AwaitsClock(const WriteOperation& operation, Instant now) c
          !ConfirmClock(operation, read_gate_.GetRoute(operation.slot));
 }
 
+uint64_t WriteAdmission::ReadUnixTimeMs(Instant earlier_time) {
+  const uint64_t time_ms = core_.host.GetUnixTimeMs();
+  const Instant later_time = core_.host.GetTime();
+  const Duration time = std::min<uint64_t>(time_ms, kMaxSlotTime / std::chrono::milliseconds(1)) *
+                        std::chrono::milliseconds(1);
+  if (time - earlier_time.time_since_epoch() > min_unix_offset_ + kMinWallClockStep) {
+    wall_clock_step_time_ = later_time;
+  }
+  min_unix_offset_ = time - later_time.time_since_epoch();
+  return time_ms;
+}
+
 void WriteAdmission::AssignExpiryTime(const Replica& replica, WriteOperation& operation,
                                       Instant now) {
   operation.expiry_stamp = clock_updater_.PrepareClock(replica, now);
   uint64_t time_ms = operation.expiry_stamp.GetTimeMs() + operation.time_to_live_ms;
   if (operation.time_to_live_ms == 0) {
-    const uint64_t unix_time_ms = core_.host.GetUnixTimeMs();
+    const uint64_t unix_time_ms = ReadUnixTimeMs(now);
     const UnixTimeConverter converter(core_.ReadSlotClock(replica.slot).GetTimeMs(), unix_time_ms);
     const bool has_passed = operation.unix_expiry_time_ms <= unix_time_ms;
     time_ms = has_passed ? 1 : converter.ToSlotTimeMs(operation.unix_expiry_time_ms);
@@ -393,10 +408,11 @@ void WriteAdmission::AnchorExpiryStamp(const Replica& replica,
   const SlotTimeStamp stamp = SLOTKV_PLANTED_BUG("stamp_with_later_reading")
                                   ? core_.ReadSlotClock(replica.slot)
                                   : operation.expiry_stamp;
-  // A Unix time was converted by the wall clock, which may have counted a pause since the arrival.
+  // A Unix time was converted by the wall clock, which has counted a pause if it has stepped.
   const bool is_relative = operation.time_to_live_ms != 0 || operation.update.IsSet();
-  core_.clocks.AnchorClockAtArrival(replica.slot, replica.GetLogState().last.sequence, stamp,
-                                    is_relative ? GetArrivalTime(operation) : Instant::max());
+  core_.clocks.AnchorClockAtArrival(
+      replica.slot, replica.GetLogState().last.sequence, stamp,
+      std::max(GetArrivalTime(operation), is_relative ? Instant::min() : wall_clock_step_time_));
 }
 
 WriteDecision WriteAdmission::DecideOperator(Replica& replica, WriteOperation& operation,

@@ -99,6 +99,9 @@ class WriteAdmission {
   // A write may have been sent during a pause. If the clock lacked that pause at the write's expiry
   // time, it could never count it, and the slot's other keys would be late. Requires: as above.
   bool AwaitsClock(const WriteOperation& operation, Instant now) const;
+  // Returns the Unix time, and records whether it has stepped ahead since the previous call.
+  // `earlier_time` was read before this call.
+  uint64_t ReadUnixTimeMs(Instant earlier_time);
   // Converts the time to live or the Unix time of `operation` to a slot time.
   void AssignExpiryTime(const Replica& replica, WriteOperation& operation, Instant now);
   // Call it before `operation` is appended. Another thread may have recorded an earlier pause since
@@ -157,6 +160,8 @@ class WriteAdmission {
   SlotSweep congestion_sweep_{core_.poll_timer};  // Serving leaders that hold writes.
   SlotSweep deferral_sweep_{core_.poll_timer};    // Replicas whose held writes are ready.
   SlotSweep clock_sweep_{core_.poll_timer};       // Those whose first one awaits ConfirmClock().
+  Duration min_unix_offset_{};    // From the monotonic clock, at the last ReadUnixTimeMs().
+  Instant wall_clock_step_time_;  // The last step that it has seen preceded this time.
   WriteBlock block_;
   size_t due_group_count_ = 0;  // Those of `block_` that precede the last call of AdmitBlock().
 };

@@ -163,12 +163,13 @@ TEST_F(SlotTimeTest, PutOfAHotKeyAwaitsOnlyTheConfirmationOfItsOwnArrival) {
 class PauseAfterArrivalTest : public SlotTimeTest {
  protected:
   // The pause begins after the confirmation of a put's clock, and is detected after its append.
-  void PauseDuringPut(uint64_t time_to_live_ms) {
+  void PauseDuringPut(uint64_t time_to_live_ms, uint64_t wall_clock_step_ms = 0) {
     for (const NodeId node : {0, 1}) SuspendHeartbeats(node);
     WriteFirstExpiringKey();
     WithholdMessages([](NodeId, NodeId receiver, MessageType) { return receiver == 0; });
     const Instant arrival_time = GetTime();
     SubmitPut(time_to_live_ms, kUnixTimeMs + kHourMs);
+    SetUnixTime(0, kUnixTimeMs + wall_clock_step_ms);
     RunFor(2 * kScriptedClockDelay);
     RevealPause(arrival_time + 1ms, 20s);
   }
@@ -179,9 +180,35 @@ TEST_F(PauseAfterArrivalTest, CountsTowardsATimeToLive) {
   EXPECT_THAT(GetLagMs(0), IsBetween(-20'000, -19'995));
 }
 
-TEST_F(PauseAfterArrivalTest, DoesNotCountAfterTheConversionOfAUnixTime) {
+TEST_F(PauseAfterArrivalTest, CountsAfterTheConversionOfAUnixTimeByAStoppedWallClock) {
   PauseDuringPut(0);
+  EXPECT_THAT(GetLagMs(0), IsBetween(-20'000, -19'995));
+}
+
+TEST_F(PauseAfterArrivalTest, DoesNotCountAfterTheConversionOfAUnixTimeThatIncludesIt) {
+  PauseDuringPut(0, /*wall_clock_step_ms=*/20'000);
   EXPECT_THAT(GetLagMs(0), IsBetween(0, 5));
+}
+
+// A known issue: the lag would be -20 s if the followers were told of the pause.
+TEST_F(PauseAfterArrivalTest, IsLostIfTheLeaderFailsBeforeItsNextStamp) {
+  PauseDuringPut(500);
+  Isolate(0);
+  WithholdMessages(nullptr);
+  for (const NodeId node : {1, 2}) SuspendHeartbeats(node);
+  ASSERT_TRUE(Reconfigure({1, 2}));
+  EXPECT_THAT(GetLagMs(1), IsBetween(0, 5));
+}
+
+TEST_F(SlotTimeTest, PauseThatIsDetectedAfterAReconfigurationCounts) {
+  WriteFirstExpiringKey();
+  const Instant pause_time = GetTime();
+  RunFor(1ms);
+  ASSERT_TRUE(Reconfigure({0, 2, 1}));
+  GetPeerClocks(0).SetLivePeers(std::array<NodeId, 1>{3});
+  GetPeerClocks(0).RecordSample(GetMember(3), {pause_time, pause_time, pause_time});
+  GetPeerClocks(0).DetectPause(GetMember(3), GetTime() + 20s, GetTime());
+  EXPECT_THAT(GetLagMs(0), IsBetween(-20'000, -19'995));
 }
 
 // Its hook runs between the computation of an expiry time and the append, as another thread can.
@@ -393,6 +420,15 @@ TEST_P(RebootedLeaderTest, PutIsPostponedBeyondTheLimitOfClientWrites) {
   RunFor(2s);
   ASSERT_TRUE(Activate());
   for (const NodeId node : {0, 1, 2}) EXPECT_THAT(GetLagMs(node), IsBetween(0, 150));
+}
+
+// A known issue: node 1 has replaced its higher clock by the first epoch's stamp.
+TEST_P(RebootedLeaderTest, EpochThatIsReplacedBeforeTheClockAdvancesLosesTheDowntime) {
+  RebootAfter([&] { SubmitPut(60'000); });
+  StallDisk(2);
+  RunFor(1s);
+  ASSERT_TRUE(Reconfigure({0, 1}));
+  EXPECT_THAT(GetLagMs(0), IsBetween(25'000, 25'100));
 }
 
 TEST_P(RebootedLeaderTest, FullLeaderKeepsTheLowerClockAndServes) {
