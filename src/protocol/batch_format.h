@@ -59,6 +59,9 @@ inline constexpr uint8_t kLeaderlessFlag = 8;
 // uint64_t that was read after the request arrived. That holds from a connection's first claim on,
 // or from a kHello with kKeepAliveFlag.
 inline constexpr uint8_t kClockFlag = 32;
+// Of kResults: the node has ignored a claim for its `map_version`, so the client should request a
+// new routing table.
+inline constexpr uint8_t kOutdatedRoutesFlag = 8;
 // Of kGet and kGetWithExpiry: the client could not prove the claim of an earlier attempt. The node
 // only counts it.
 inline constexpr uint8_t kRepeatedGetFlag = 16;
@@ -104,6 +107,7 @@ inline constexpr Duration kMaxAnchorAge = std::chrono::seconds(10);
 struct ClockClaim {
   uint64_t max_anchor_age_ns = 0;  // At most kMaxAnchorAge is used.
   uint64_t max_lost_time_ns = 0;
+  MapVersion map_version = 0;  // Of the routing table from which the client takes its witnesses.
 };
 
 // What the client expects of a table. A cluster that has returned to an older copy can have given

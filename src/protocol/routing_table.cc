@@ -17,7 +17,10 @@ Followers GetFollowers(const SlotMap& map, const SlotAssignment& assignment) {
   const Configuration& configuration = GetRoutedConfiguration(map, assignment);
   size_t count = 0;
   for (const Member voter : configuration.voters) {
-    if (voter != configuration.GetLeader() && map.IsLive(voter)) followers[count++] = voter.node;
+    if (voter != configuration.GetLeader() && map.IsLive(voter) &&
+        assignment.GetLatestConfiguration().HasVoter(voter)) {
+      followers[count++] = voter.node;
+    }
   }
   return followers;
 }
@@ -33,15 +36,6 @@ void AppendRuns(std::string& output, const SlotMap& map, NodeGetter get_nodes) {
     }
     AppendVarint(output, slot_count);
     for (const NodeId node : nodes) AppendVarint(output, node);
-  }
-}
-
-void AppendRacks(std::string& output, const SlotMap& map) {
-  std::map<std::string_view, size_t> numbers;
-  for (const auto& [node, info] : map.nodes) {
-    if (info.rack.empty()) continue;
-    AppendVarint(output, node);
-    AppendVarint(output, numbers.emplace(info.rack, numbers.size() + 1).first->second);
   }
 }
 
@@ -99,7 +93,6 @@ std::string EncodeRoutingTable(const SlotMap& map, bool includes_followers) {
   if (includes_followers) {
     AppendRuns(output, map,
                [&](const SlotAssignment& assignment) { return GetFollowers(map, assignment); });
-    AppendRacks(output, map);
   }
   return output;
 }
@@ -119,16 +112,11 @@ absl::StatusOr<RoutingTable> DecodeRoutingTable(std::string_view bytes) {
   }
   const size_t follower_slot_count = reader.IsAtEnd() ? 0 : kSlotCount;
   table.followers.reserve(follower_slot_count);
-  while (!reader.IsAtEnd() && table.followers.size() < kSlotCount) {
+  while (!reader.IsAtEnd()) {
     const size_t slot_count = reader.ReadVarint(kSlotCount - table.followers.size());
     const Followers followers{ReadRoutedNode(reader, table), ReadRoutedNode(reader, table)};
     if (followers[0] == followers[1] && followers[0] != kNoNode) reader.Fail();
     table.followers.insert(table.followers.end(), slot_count, followers);
-  }
-  while (!reader.IsAtEnd()) {
-    const NodeId node = ReadRoutedNode(reader, table);
-    const auto rack = static_cast<uint16_t>(reader.ReadVarint(kMaxNodeCount));
-    if (node == kNoNode || rack == 0 || !table.racks.emplace(node, rack).second) reader.Fail();
   }
   if (!reader.IsValid() || table.leaders.size() != kSlotCount ||
       table.followers.size() != follower_slot_count) {

@@ -19,10 +19,9 @@ struct RoutingTable {
   MapVersion version = 0;
   std::map<NodeId, std::string> addresses;
   std::vector<NodeId> leaders;  // Indexed by slot. kNoNode for a slot that is not in use.
-  // The other voters that are up. Indexed by slot, or empty if the table does not include them.
+  // The other voters that are up and stay. Indexed by slot, or empty if the table does not include
+  // them.
   std::vector<Followers> followers;
-  // With the followers: a number for the rack of each node that has one. It is not zero.
-  std::map<NodeId, uint16_t> racks;
 
   bool operator==(const RoutingTable&) const = default;
 };

@@ -1,5 +1,6 @@
 """The client process of test_joint_pause.py. Arguments: SEED FOLLOWER_READS OPERATION KEY..."""
 
+import select
 import sys
 import time
 
@@ -7,6 +8,7 @@ import slotkv
 
 OPERATIONS = {
     "get": lambda client, keys: client.get(keys[0]),
+    "get_after_polling": lambda client, keys: client.get(keys[0]),
     "get_many": lambda client, keys: client.get_many(keys)[0],
     "get_with_expiry": lambda client, keys: client.get_with_expiry(keys[0])[0],
     "scan": lambda client, keys: dict(client.scan(keys[0]))[keys[0]],
@@ -24,6 +26,8 @@ def main():
             assert client.get_many(keys)[0] == b"old"
             time.sleep(0.002)
         print("idle", flush=True)
+        while operation == "get_after_polling" and not select.select([sys.stdin], [], [], 0.002)[0]:
+            client.get(keys[0])
         sys.stdin.readline()
         print("reading", flush=True)
         print(OPERATIONS[operation](client, keys), flush=True)

@@ -10,6 +10,7 @@ import pytest
 import redis
 
 from harness.wire import fetch_replicas
+from network import run_nft
 from test_paused_clock import (
     CLOCK_LIBRARY_SOURCE,
     restart_with_stoppable_clocks,
@@ -120,3 +121,39 @@ def test_client_that_pauses_with_both_followers_reads_no_stale_value(
     assert client.stdout.readline() in (b"b'old'\n", b"b'new'\n")
     assert put.returncode != 0
     cluster.run_cli("put", key.decode(), "newer", "--timeout", 60)
+
+
+def test_client_that_pauses_with_the_leader_and_a_former_follower_reads_no_stale_value(
+        partitionable_experiment, tmp_path, python_environment):
+    cluster = partitionable_experiment.cluster
+    cluster.create(nodes=5, cores=1, server_option="read-mode=client_clock")
+    cluster.wait_until_settled()
+    [key] = cluster.list_keys_of_leader(0, 1)
+    paused_nodes = list_replicas(cluster, key)[:2]
+    pause_path = restart_with_stoppable_clocks(cluster, paused_nodes, tmp_path)
+    cluster.run_cli("put", key.decode(), "old")
+    client = start_client(cluster, pause_path, python_environment, "off", "get_after_polling",
+                          key.decode())
+    assert client.stdout.readline() == b"idle\n"
+    cluster.run_cli("cluster", "drain", "--node", paused_nodes[1])
+    cluster.wait_until_settled()
+    other_indexes = sorted(set(range(6)) - set(paused_nodes))
+    other_processes = cluster.get_processes(*other_indexes)
+    cluster.seed = cluster.get_address(other_indexes[0])
+
+    processes = cluster.get_processes(*paused_nodes)
+    clocks = StoppedClocks([*processes, psutil.Process(client.pid)], pause_path)
+    # The kernel of a paused machine queues no heartbeat, which would show the pause at once.
+    ports = {connection.laddr.port for process in processes for connection in process.connections()}
+    ports -= {cluster.base_port + node for node in paused_nodes}
+    run_nft([f"add rule ip faults input tcp dport {port} drop" for port in ports])
+    cluster.run_cli("put", key.decode(), "new", "--timeout", 60)
+    client.stdin.write(b"\n")
+    client.stdin.flush()
+    clocks.resume_beside(other_processes)
+    time.sleep(0.3)
+    partitionable_experiment.firewall.heal_partitions()
+    for process in other_processes:
+        process.resume()
+    assert client.stdout.readline() == b"reading\n"
+    assert client.stdout.readline() == b"b'new'\n"

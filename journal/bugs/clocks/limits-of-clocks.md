@@ -32,7 +32,7 @@ A paused leader that accepts an expiring put [no longer delays the other keys](p
 | Two of three pause | It is a choice, not a proof: the guarantees assume that no monotonic clock runs fast, which excludes the second run. But one such machine would then delete keys in every slot, which cannot be undone, and a late key is the smaller harm. Among more nodes, the peers already outvote the two. It has since been [fixed](pause-of-two-replicas-is-lost.md): the third knows whether its clock can have jumped. |
 | A put only in a rebooted leader's log | It holds. The new wait for a voter's clock does not help, since the voter keeps no record of it. |
 
-Tests: `test_time_to_live_counts_a_pause_of_all_replicas`. `SlotTimeTest.RebootOfAllMachinesContinuesFromTheLastCheckpoint` expects the delay of a reboot.
+Tests: `test_time_to_live_counts_a_pause_of_all_replicas`, `test_time_to_live_counts_a_reboot_of_all_replicas` and `test_write_during_a_pause_of_two_replicas_delays_no_other_key`.
 
 ## Early expiry
 
@@ -53,13 +53,15 @@ Test: `test_unix_expiry_time_survives_two_wrong_wall_clocks`.
 ## Joint pause
 
 **Both followers and the client** are [fixed](leader-replaces-paused-followers.md). A pause of any two of a slot's three voters now stops its commits, so a witness among them is sufficient.
-Eight other witnesses [must span two racks](eight-witnesses-on-one-host.md).
+[No other node](eight-witnesses-on-one-host.md) is a witness any more.
 
 **`lease` mode.** A leader whose clocks stop sees exactly what it sees without a pause, and a lease read sends no message. The default selects this mode only without a hypervisor, where nothing stops `CLOCK_BOOTTIME`.
 A second reading found one gap: a hypervisor can be configured to hide itself from its guests, which then select `lease`.
 
-**An outdated routing table** (reasoned, not run). A client may count a node as a witness that has just lost its vote. If that node, the leader and the client then pause, the remaining voter takes over alone.
+**An outdated routing table** was reproduced, and is [fixed](former-voter-is-a-witness.md).
 
-**Pauses in quick succession** are [narrowed](earlier-witness-pause-hides-joint-pause.md).
+**Pauses in quick succession** are [narrowed](earlier-witness-pause-hides-joint-pause.md). No witness can close them. In the first run, its clock stops for d, and the client's and the leader's then do. In the second, no clock stops, and it has handled its messages d later.
+For a d below the variation of message delays, the two runs read alike, and a few milliseconds are enough to hide the 25 ms after which followers commit. Only a confirmation excludes that, which `confirm` mode gives every read.
+A follower could await a sample of its partner before it offers a commit. That would reveal pauses of over 30 ms, and delay each such leaderless read by a round trip. It was not built. `WitnessThatHasJustPausedForAsLongHidesAJointPause` expects the stale value.
 
 Test: `test_paused_leader_returns_no_stale_value_in_lease_mode`.

@@ -24,6 +24,7 @@ Promises are not stored. A new process assumes that it has promised for every pu
 **Test.** `test_live_version_accepts_writes_if_etcd_stops_during_a_publication`, and `FreezeReleaseTest` for the promises.
 
 **A node that is down** made the freeze last for the whole outage. The objection in the table has an answer: on its way to the switch, such a node either gets a map in which it is down, or skips a map. In both cases it now assumes the promise, like a new process, so the controller need not ask it. A node that skips maps for another reason hides a new switch until its barrier too, for some tens of milliseconds. It never hides one that it has shown.
+If a slot stops between the two barriers, such a node does not open the switched tables until that slot is back (read, not run). Every restart of any node counts as a skip, since it skips versions. A node cannot tell whether it was down in a skipped map, so this stays with the stuck catalog.
 
 A node that fails *after* etcd cannot be marked down, so the freeze still waits for it or for etcd. Its silence looks like that of a node which has the switch and shows it. The tests are `test_freeze_ends_while_etcd_and_one_node_are_down` and `FreezeReleaseTest.NodeThat*`.
 

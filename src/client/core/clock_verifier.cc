@@ -57,7 +57,7 @@ void ClockVerifier::BeginCheck(Call& call, Instant now) {
     AddPrediction(*link, now);
   }
   const size_t asked_count = predictions_.size();
-  if (!IsQuorum(call, nodes)) {
+  if (!HasAllReplicaNodes(nodes)) {
     if (!AddWitnesses(call, nodes, now)) return;
     ProbeIdleReplicas(call, nodes, now);
   }
@@ -180,7 +180,7 @@ void ClockVerifier::RevokeUnverifiedResults(Call& call) const {
   ClockCheck& check = call.clock_check;
   if (!check.claim) return;
   const NodeSet witnesses = SelectWitnesses(check.evidence, *check.claim);
-  if (IsQuorum(call, witnesses)) return;
+  if (HasAllReplicaNodes(witnesses)) return;
   // An outstanding request has the present claim, which the caller is about to change.
   call.AbandonAttempts();
   for (const ItemIndex index : ListItemIndexes(call)) {
@@ -213,22 +213,8 @@ bool ClockVerifier::HasReplicaPair(SlotId slot, const NodeSet& nodes, NodeId ans
   return count >= (SLOTKV_PLANTED_BUG("answering_node_is_witness") ? 1 : 2);
 }
 
-bool ClockVerifier::SpansRacks(SlotId slot, const NodeSet& nodes) const {
-  uint16_t first_rack = 0;
-  for (const NodeId node : GetReplicas(slot)) {
-    if (node == kNoNode || !nodes.Contains(node) || cluster_.racks[node] == 0) continue;
-    if (first_rack != 0 && first_rack != cluster_.racks[node]) return true;
-    first_rack = cluster_.racks[node];
-  }
-  return false;
-}
-
-bool ClockVerifier::IsQuorum(const Call& call, const NodeSet& nodes) const {
-  if (nodes.size >= replica_nodes_.size && (replica_nodes_.bits & ~nodes.bits).none()) return true;
-  return nodes.size >= kQuorumSize &&
-         std::ranges::any_of(ListItemIndexes(call), [&](ItemIndex index) {
-           return SpansRacks(call.GetSlot(index), nodes);
-         });
+bool ClockVerifier::HasAllReplicaNodes(const NodeSet& nodes) const {
+  return nodes.size >= replica_nodes_.size && (replica_nodes_.bits & ~nodes.bits).none();
 }
 
 bool ClockVerifier::LacksWitness(const Call& call, ItemIndex index, const NodeSet& nodes) const {
@@ -238,7 +224,7 @@ bool ClockVerifier::LacksWitness(const Call& call, ItemIndex index, const NodeSe
 
 bool ClockVerifier::ProvesClaim(const Call& call, const StartBound& claim) const {
   const NodeSet witnesses = SelectWitnesses(call.clock_check.evidence, claim);
-  return IsQuorum(call, witnesses) ||
+  return HasAllReplicaNodes(witnesses) ||
          std::ranges::none_of(ListItemIndexes(call), [&](ItemIndex index) {
            return LacksWitness(call, index, witnesses);
          });
@@ -262,15 +248,12 @@ bool ClockVerifier::AddWitnesses(Call& call, NodeSet& nodes, Instant now) {
                       is_reversed ? -node : +node);
   };
   bool has_pair = false;
-  bool spans_racks = false;
   for (const ItemIndex index : ListItemIndexes(call)) {
     if (!call.IsUnfinished(index)) continue;
     if (HasReplicaPair(call.GetSlot(index), nodes)) {
       has_pair = true;
-      spans_racks |= SpansRacks(call.GetSlot(index), nodes);
       continue;
     }
-    if (spans_racks && nodes.size >= kQuorumSize) break;
     Replicas replicas = GetReplicas(call.GetSlot(index));
     std::ranges::sort(replicas, {}, get_rank);
     const bool can_have_pair = HasClockSample(cluster_.FindLink(replicas[1]));
@@ -286,7 +269,6 @@ bool ClockVerifier::AddWitnesses(Call& call, NodeSet& nodes, Instant now) {
         context_.links_to_send.push_back(link);
       }
     }
-    spans_racks |= SpansRacks(call.GetSlot(index), nodes);
   }
   return has_pair;
 }
@@ -316,25 +298,10 @@ void ClockVerifier::QueueProbe(Call& call, NodeLink& link) const {
 
 StartBound ClockVerifier::ChooseClaim(const Call& call, Instant now) {
   StartBound claim{.min_anchor_time = now + offset_ - protocol::kMaxAnchorAge};
-  // Some nodes of a large cluster have always been unused for long, so the better half decides.
-  auto middle = predictions_.begin();
-  if (predictions_.size() >= 3 * kQuorumSize) {
-    middle += std::min<ptrdiff_t>(std::ssize(predictions_) / 2, 3 * kQuorumSize);
-    // A node that was silent recently would exclude the anchors of all others.
-    const Instant recent_time = now + offset_ - NodeClock::kMaxSilence;
-    std::ranges::nth_element(predictions_, middle, {}, [&](const Evidence& prediction) {
-      return std::pair(std::max(prediction.bound.min_anchor_time, recent_time),
-                       prediction.bound.max_start_time);
-    });
-    for (const Evidence& prediction : std::span(predictions_.begin(), middle)) {
-      claim.WeakenTo(prediction.bound);
-    }
-    if (IsQuorum(call, SelectWitnesses(predictions_, claim))) return claim;
-  }
   // A node that was silent recently would exclude the anchors that a lease read of another
   // item needs. If an item needs that node as its witness, it is repeated under a weaker claim.
   const Instant max_anchor_time = FindMaxAnchorTime(call, now);
-  for (const Evidence& prediction : std::span(middle, predictions_.end())) {
+  for (const Evidence& prediction : predictions_) {
     if (prediction.bound.min_anchor_time <= max_anchor_time) claim.WeakenTo(prediction.bound);
   }
   return claim;

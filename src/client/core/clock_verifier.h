@@ -2,10 +2,8 @@
 //
 // A get carries a *claim*, a StartBound on which the node bases its leases. Each reply has its
 // node's clock, and the node is a *witness* of the call if that clock proves the claim. The client
-// returns a result that rests on the claim only if one of these holds:
-// - Two replicas of its slot are each a witness or the answering node.
-// - The witnesses are a *quorum*: kQuorumSize nodes, among them two replicas of any one slot that
-//   are in different racks. Without racks, all of them could share the client's host.
+// returns a result that rests on the claim only if two replicas of its slot are each a witness or
+// the answering node. If both have paused, the slot has committed nothing meanwhile.
 #pragma once
 
 #include <bitset>
@@ -17,8 +15,6 @@ namespace slotkv::client {
 
 class ClockVerifier {
  public:
-  // The fewest nodes to which ReadRouter sends a large batch by default.
-  static constexpr size_t kQuorumSize = ReadRouter::kMinAutoFanout / protocol::kReplicaCount;
   // The limits of the time that a claim allows for its requests to reach the witnesses.
   static constexpr Duration kMinDelayAllowance = std::chrono::milliseconds(2);
   static constexpr Duration kMaxDelayAllowance = std::chrono::milliseconds(256);
@@ -77,12 +73,9 @@ class ClockVerifier {
   static NodeSet SelectWitnesses(std::span<const Evidence> evidence, const StartBound& claim);
   // Returns whether two replicas of `slot` are each in `nodes` or equal to `answering_node`.
   bool HasReplicaPair(SlotId slot, const NodeSet& nodes, NodeId answering_node = kNoNode) const;
-  // Returns whether `nodes` have replicas of `slot` in two racks.
-  bool SpansRacks(SlotId slot, const NodeSet& nodes) const;
-  // Also true for all nodes of a smaller cluster, which saves examining each item.
-  bool IsQuorum(const Call& call, const NodeSet& nodes) const;
-  // Returns whether the result of item `index` needs witnesses besides `nodes`, if those are no
-  // quorum.
+  // Returns whether `nodes` include every node with a replica, which saves examining each item.
+  bool HasAllReplicaNodes(const NodeSet& nodes) const;
+  // Returns whether the result of item `index` needs witnesses besides `nodes`.
   bool LacksWitness(const Call& call, ItemIndex index, const NodeSet& nodes) const;
   // Returns whether the evidence of `call` would verify all of its results under `claim`.
   bool ProvesClaim(const Call& call, const StartBound& claim) const;

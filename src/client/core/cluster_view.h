@@ -26,7 +26,6 @@ struct ClusterView {
 
   std::vector<Slot> slots{kSlotCount};
   std::vector<NodeLink*> links;  // By node. Null for an ID that the table lacks.
-  std::vector<uint16_t> racks;   // By node, like `links`. Zero for a node without a rack.
   size_t node_count = 0;
 };
 

@@ -205,6 +205,11 @@ void Core::OnSlotMoved(Call& call, SlotId slot, const protocol::MovedPayload& pa
   }
 }
 
+void Core::OnOutdatedRoutes() {
+  needs_refresh_ = true;
+  ScheduleTimer(next_refresh_time_);
+}
+
 void Core::RecordMisrouting(Instant now) {
   rollback_time_ = std::min(rollback_time_, now + kRollbackDelay);
   if (now < rollback_time_) return;
@@ -333,8 +338,6 @@ void Core::UpdateClusterView(const protocol::RoutingTable& table) {
   for (const auto& [node, address] : table.addresses) {
     cluster_.links[node] = &GetOrCreateLink(address);
   }
-  cluster_.racks.assign(cluster_.links.size(), 0);
-  for (const auto& [node, rack] : table.racks) cluster_.racks[node] = rack;
   for (SlotId slot = 0; slot < kSlotCount; ++slot) {
     const NodeId leader = table.leaders[slot];
     cluster_.slots[slot] = {leader, {leader, kNoNode, kNoNode}};
@@ -347,7 +350,7 @@ void Core::UpdateClusterView(const protocol::RoutingTable& table) {
 }
 
 void Core::InstallRoutingTable(const protocol::RoutingTable& table, Instant now) {
-  version_ = table.version;
+  context_.map_version = version_ = table.version;
   reload_time_ = rollback_time_ = Instant::max();
   is_reloading_ = accepts_older_table_ = false;
   UpdateClusterView(table);

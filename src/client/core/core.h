@@ -87,6 +87,7 @@ class Core final : private LinkObserver {
     return cluster_.FindLeaderLink(slot) == &link;
   }
   void OnHotSlot(SlotId slot) override { read_router_.RecordHotSlot(slot); }
+  void OnOutdatedRoutes() override;
   void OnRoutingTable(protocol::RoutingTable table) override;
   const NodeLink* DrawRelay(const NodeLink& target) override;
   void OnLinkChanged(const NodeLink& link) override { ranking_.WatchNode(link.GetNode()); }

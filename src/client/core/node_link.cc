@@ -221,7 +221,8 @@ void NodeLink::QueueRequestFrame(const Request& request, Instant now) {
   if (const std::optional<StartBound>& bound = call.clock_check.claim) {
     flags |= protocol::kClockFlag;
     const protocol::ClockClaim claim{ToNanoseconds(send_time - bound->min_anchor_time),
-                                     ToNanoseconds(bound->max_start_time - send_time)};
+                                     ToNanoseconds(bound->max_start_time - send_time),
+                                     context_.map_version};
     end = StoreFixed(end, request.HasClockClaim() ? claim : protocol::ClockClaim{});
   }
   if (!request.items.empty() && call.GetMaxTableCheckBytes() > 0) {
@@ -389,6 +390,7 @@ bool NodeLink::HandleResults(const FrameHeader& header, std::string_view body) {
     if (!reader.IsValid()) return false;
     HandleNodeTime(*request, node_time);
   }
+  if ((header.flags & protocol::kOutdatedRoutesFlag) != 0) context_.observer.OnOutdatedRoutes();
   const bool rests_on_claim = uses_clock_claims_ && request->HasClockClaim();
   for (uint32_t count = header.item_count; count > 0; --count) {
     const auto result = reader.ReadFixed<protocol::ResultHeader>();

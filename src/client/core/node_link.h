@@ -33,6 +33,7 @@ class LinkObserver {
   virtual void OnSlotMoved(Call& call, SlotId slot, const protocol::MovedPayload& payload) = 0;
   virtual bool IsLeader(const NodeLink& link, SlotId slot) const = 0;
   virtual void OnHotSlot(SlotId slot) = 0;
+  virtual void OnOutdatedRoutes() = 0;
   virtual void OnRoutingTable(protocol::RoutingTable table) = 0;
   // The link has failed, or has learned how its node serves as a follower.
   virtual void OnLinkChanged(const NodeLink& link) = 0;
@@ -62,6 +63,7 @@ struct LinkContext {
   uint64_t clock_offset_ms = 0;
   uint64_t clock_setback_ms = 0;  // The sum of all decreases of `clock_offset_ms`.
   Duration send_clock_offset{};   // See node_clock.h.
+  MapVersion map_version = 0;     // Of the routing table.
   bool may_hedge = false;
   std::vector<NodeLink*> links_to_send;  // Each has a new request, and needs a call of Send().
   Instant timer_time = Instant::max();   // No element of `timers` is earlier.

@@ -318,10 +318,14 @@ bool BatchSession::CheckTables(std::string_view checks, const NamedCredential* c
 replication::ReadTime BatchSession::ComputeReadTime(const protocol::RequestTiming& timing,
                                                     const protocol::ClockClaim& claim) {
   const replication::ReadGate& gate = core_.GetNode().context.read_gate;
-  return gate.GetMode() == replication::ReadMode::kClientClock && timing.send_time_ns != 0
-             ? connection_.GetClient().clock.ConvertSendTime(timing.send_time_ns, claim,
-                                                             connection_.GetArrivalTime())
-             : gate.GetReadTime(connection_.GetArrivalTime());
+  if (gate.GetMode() != replication::ReadMode::kClientClock || timing.send_time_ns == 0) {
+    return gate.GetReadTime(connection_.GetArrivalTime());
+  }
+  has_outdated_routes_ =
+      claim.max_anchor_age_ns > 0 && claim.map_version < gate.GetMinClaimVersion();
+  return connection_.GetClient().clock.ConvertSendTime(
+      timing.send_time_ns, has_outdated_routes_ ? protocol::ClockClaim{} : claim,
+      connection_.GetArrivalTime());
 }
 
 size_t BatchSession::ProcessGets(std::string_view items) {
@@ -734,7 +738,8 @@ char* BatchSession::StoreResultsPrefix(char* destination, uint32_t tag, size_t i
   const FrameHeader header{
       .type = FrameType::kResults,
       .flags = static_cast<uint8_t>(core_.GetReadPath().GetHedgeReporter().GetResultFlags() |
-                                    (reports_time_ ? protocol::kClockFlag : 0)),
+                                    (reports_time_ ? protocol::kClockFlag : 0) |
+                                    (has_outdated_routes_ ? protocol::kOutdatedRoutesFlag : 0)),
       .body_size = static_cast<uint32_t>(GetResultsPrefixSize() - sizeof(FrameHeader) + body_size),
       .tag = tag,
       .item_count = static_cast<uint32_t>(item_count)};

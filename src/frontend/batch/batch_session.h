@@ -99,6 +99,7 @@ class BatchSession final : public Session {
   Instant deadline_;                 // Of the current frame.
   bool is_discarding_ = false;
   bool reports_time_ = false;                                 // See protocol::kClockFlag.
+  bool has_outdated_routes_ = false;                          // See protocol::kOutdatedRoutesFlag.
   absl::flat_hash_map<uint32_t, uint32_t> operation_counts_;  // Not done yet, by tag.
   ReplyQueue results_;                                        // Done, and waiting to share a frame.
   std::unique_ptr<io::Timer> keep_alive_timer_;

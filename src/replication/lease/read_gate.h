@@ -77,6 +77,13 @@ class ReadGate {
                ? ReadTime::FromNodeClock(arrival_time)
                : ReadTime::WithoutClock(arrival_time);
   }
+  // An older routing table may name a witness whose vote another node has taken.
+  MapVersion GetMinClaimVersion() const { return min_claim_version_.load(); }
+  void RaiseMinClaimVersion(MapVersion version) {
+    MapVersion previous = min_claim_version_.load();
+    while (previous < version && !min_claim_version_.compare_exchange_weak(previous, version)) {
+    }
+  }
   const LeaseTable& GetLeases() const { return leases_; }
   template <typename Loop>
   uint64_t GetUnixTimeMs(const Loop& loop) const {
@@ -132,6 +139,7 @@ class ReadGate {
 
   const LeaseTable& leases_;
   ReadMode mode_;
+  std::atomic<MapVersion> min_claim_version_{0};
   FollowerGate follower_gate_;
   ChangeSignal signal_;
   std::array<std::atomic<SlotRoute>, kSlotCount> routes_{};

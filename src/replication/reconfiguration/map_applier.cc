@@ -22,6 +22,14 @@ SlotRoute::Access GetLeaderAccess(const Replica& replica) {
              : SlotRoute::Access::kReadWrite;
 }
 
+// Returns whether the slot may now continue while a former voter and a present one are paused. That
+// needs two further nodes. Without a pending configuration, this node has missed the change.
+bool MayOutdateWitnesses(const protocol::SlotMap& map, const SlotAssignment& assignment) {
+  return map.nodes.size() > protocol::kReplicaCount &&
+         !(assignment.pending &&
+           std::ranges::is_permutation(assignment.pending->voters, assignment.active.voters));
+}
+
 }  // namespace
 
 void MapApplier::ApplyMapToSlot(SlotId slot) {
@@ -46,6 +54,9 @@ void MapApplier::ApplyMapToSlot(SlotId slot) {
     log_.learner_space.CancelReservation(replica);
   }
   if (configuration.epoch != replica.GetEpoch()) {
+    if (MayOutdateWitnesses(core_.cluster.GetMap(), assignment)) {
+      read_gate_.RaiseMinClaimVersion(configuration.epoch);
+    }
     LeaveEpoch(replica, assignment);
     BeginEpoch(replica, assignment);
   }

@@ -118,7 +118,7 @@ class ClockVerifierTest : public testing::Test {
     environment_.Deliver(GetAddress(request.node),
                          SetFlags(EncodeFrame(FrameType::kResults, body, request.frame.header.tag,
                                               request.frame.items.size()),
-                                  protocol::kClockFlag | protocol::kFollowerReadyFlag));
+                                  result_flags_));
   }
 
   void AnswerRequests(std::span<const Request> requests,
@@ -131,6 +131,7 @@ class ClockVerifierTest : public testing::Test {
   FakeEnvironment environment_;
   std::optional<Core> core_;
   uint8_t hello_flags_ = protocol::kClockFlag | protocol::kFollowerReadsFlag;
+  uint8_t result_flags_ = protocol::kClockFlag | protocol::kFollowerReadyFlag;
   bool is_first_node_silent_ = false;
   std::string (*get_rack_)(NodeId) = GetAddress;
   std::string routes_;
@@ -235,7 +236,7 @@ TEST_F(ClockVerifierTest, NodeThatUsesNoClaimsNeedsNoProbe) {
   EXPECT_THAT(AdvanceTime(1s), IsEmpty());
 }
 
-TEST_F(ClockVerifierTest, RankingBatchesNeedNoProbeAndClaimLittleLostTime) {
+TEST_F(ClockVerifierTest, RankingBatchesClaimLittleLostTime) {
   for (const auto& [node_count, mode] : {std::pair{3, FollowerReads::kAuto},
                                          {200, FollowerReads::kAuto},
                                          {200, FollowerReads::kOff}}) {
@@ -244,9 +245,9 @@ TEST_F(ClockVerifierTest, RankingBatchesNeedNoProbeAndClaimLittleLostTime) {
     std::vector<Duration> lost_times;
     for (int count = 0; count < 200; ++count) {
       const Requests requests = SubmitGets(std::vector(100, kNoNode));
-      ASSERT_FALSE(requests.back().IsProbe());
-      ASSERT_TRUE(requests.back().HasClaim());
-      lost_times.push_back(requests.back().GetLostTime());
+      ASSERT_EQ(requests.back().IsProbe(), node_count > 3);
+      ASSERT_TRUE(requests.front().HasClaim());
+      lost_times.push_back(requests.front().GetLostTime());
       AnswerRequests(requests);
       ASSERT_TRUE(IsCallDone());
       ASSERT_THAT(AdvanceTime(10ms), IsEmpty());
@@ -288,9 +289,9 @@ TEST_F(ClockVerifierTest, SendClockMakesUpForADetectedPause) {
   EXPECT_TRUE(IsCallDone());
 }
 
-TEST_F(ClockVerifierTest, PausedReplicasOfOtherSlotsAreNoWitnessesUnlessTheyAreAQuorum) {
+TEST_F(ClockVerifierTest, PausedReplicasOfOtherSlotsAreNoWitnesses) {
   StartCore(30, FollowerReads::kOff);
-  PauseWithNodes(ClockVerifier::kQuorumSize - 1, 3s);
+  PauseWithNodes(7, 3s);
   AnswerRequests(SubmitGets({0, 1, 2, 3, 4, 5, 6}));
   ASSERT_FALSE(IsCallDone());
   AnswerRequests(AdvanceTime(HedgePolicy::kMinDelay), "new");
@@ -298,9 +299,10 @@ TEST_F(ClockVerifierTest, PausedReplicasOfOtherSlotsAreNoWitnessesUnlessTheyAreA
   EXPECT_EQ(items_.back().GetValue(), "new");
 }
 
-TEST_F(ClockVerifierTest, NodesOfOneHostAreNoQuorum) {
+TEST_F(ClockVerifierTest, ManyPausedNodesInAnyRacksVerifyNoKeyOfOtherReplicas) {
   for (std::string (*const get_rack)(NodeId) :
        {+[](NodeId) { return std::string(); },
+        +[](NodeId node) { return std::to_string(node % 3); },
         +[](NodeId node) { return std::to_string(node / 10); }}) {
     get_rack_ = get_rack;
     StartCore(30, FollowerReads::kOff);
@@ -328,11 +330,11 @@ TEST_F(ClockVerifierTest, RankingBatchesWithoutRacksProbeAReplicaOfEachKey) {
   }
 }
 
-TEST_F(ClockVerifierTest, NodesThatShareNoSlotAreNoQuorum) {
+TEST_F(ClockVerifierTest, NodesThatShareNoSlotNeedAWitnessEach) {
   StartCore(30, FollowerReads::kOff);
   const Requests requests = SubmitGets({0, 3, 6, 9, 12, 15, 18, 21, 24, 27});
-  ASSERT_THAT(requests, SizeIs(11));
-  AnswerRequests(std::span(requests).first(10));
+  ASSERT_THAT(requests, SizeIs(20));
+  AnswerRequests(std::span(requests).first(19));
   EXPECT_FALSE(IsCallDone());
   AnswerRequest(requests.back());
   EXPECT_TRUE(IsCallDone());
@@ -439,6 +441,36 @@ TEST_F(ClockVerifierTest, CallFinishesIfANewRoutingTableMakesItsWitnessesSuffici
     AdvanceTime(1s);
     EXPECT_EQ(items_[0].GetValue(), "old");
   }
+}
+
+TEST_F(ClockVerifierTest, NodeThatIgnoresAClaimMakesTheClientRequestARoutingTable) {
+  StartCore(3);
+  const Requests requests = SubmitGets({0, 1, 2});
+  ASSERT_EQ(requests[0].frame.clock_claim.map_version, 1);
+  protocol::SlotMap map{.version = 2};
+  protocol::SlotAssignment assignment{.active = {.epoch = 2}};
+  for (const NodeId node : {0, 1, 2}) {
+    map.nodes[node] = {.incarnation = 1, .client_address = GetAddress(node)};
+    assignment.active.voters.push_back({node, 1});
+  }
+  protocol::AppendRange(map.ranges, 0, kSlotCount - 1, assignment);
+  routes_ = EncodeFrame(FrameType::kRoutes, protocol::EncodeRoutingTable(map, true));
+  result_flags_ |= protocol::kOutdatedRoutesFlag;
+  AnswerRequests(requests);
+  ASSERT_TRUE(IsCallDone());
+  for (int count = 0; count < 100; ++count) AdvanceTime(1ms);
+  EXPECT_EQ(SubmitGets({0})[0].frame.clock_claim.map_version, 2);
+}
+
+// A known issue. Node 0 may have become stale, and its witness has not learned of its own pause.
+TEST_F(ClockVerifierTest, WitnessThatHasJustPausedForAsLongHidesAJointPause) {
+  StartCore(3);
+  ASSERT_THAT(AdvanceTime(60ms), IsEmpty());
+  for (const NodeId node : {1, 2}) clock_leads_[node] -= 60ms;
+  PauseWithNodes(1, 60ms);
+  AnswerRequests(SubmitGets({0}));
+  ASSERT_TRUE(IsCallDone());
+  EXPECT_EQ(items_[0].GetValue(), "old");
 }
 
 TEST_F(ClockVerifierTest, TimeoutReturnsNoUnverifiedResult) {

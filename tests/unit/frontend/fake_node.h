@@ -39,6 +39,7 @@ class FakeNode final : private storage::Store,
   ~FakeNode() override;
 
   void SetRoute(std::string_view key, replication::SlotRoute::Kind kind);
+  replication::ReadGate& GetReadGate() { return gate_; }
   replication::FollowerGate& GetFollowerGate() { return gate_.GetFollowerGate(); }
   replication::SlotClockTable& GetSlotClocks() { return gate_.GetSlotClocks(); }
   replication::AppendTimeTable& GetAppendTimes() { return gate_.GetAppendTimes(); }

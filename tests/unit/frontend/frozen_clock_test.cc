@@ -99,6 +99,20 @@ TEST_F(FrozenClockTest, LeaseCoversOnlyWhatTheClientClaims) {
   }
 }
 
+TEST_F(FrozenClockTest, ClaimOfAnOutdatedRoutingTableIsIgnoredAndReported) {
+  TestClient& client = Connect();
+  ReadWithHeartbeats(client, 10, 100ms);
+  GetNode().GetReadGate().RaiseMinClaimVersion(7);
+  for (const MapVersion version : {6, 7}) {
+    const auto initial_count = GetNode().confirmation_count;
+    const protocol::RequestTiming timing{
+        static_cast<uint64_t>(client_process_->GetLoop(0).GetTime().time_since_epoch().count())};
+    client.Send(AddTiming(AddClockClaim(EncodeGets(1, {"k"}), {UINT64_MAX, 0, version}), timing));
+    EXPECT_EQ((client.ReadFrame().header.flags & protocol::kOutdatedRoutesFlag) != 0, version < 7);
+    EXPECT_EQ(GetNode().confirmation_count - initial_count, version < 7 ? 1 : 0);
+  }
+}
+
 TEST_F(FrozenClockTest, ReplyToAClaimHasATimeAfterItsArrival) {
   TestClient& client = Connect();
   for (const size_t key_count : {0, 1, 0}) {

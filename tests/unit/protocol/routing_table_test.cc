@@ -46,16 +46,13 @@ TEST(RoutingTableTest, RunningLeaderKeepsItsClientsUntilItRedirectsThem) {
   EXPECT_EQ(GetRedirectVersion(map, 4096, /*leader=*/1), 300);
 }
 
-TEST(RoutingTableTest, NumbersTheRacksThatHaveAName) {
+TEST(RoutingTableTest, OmitsAFollowerThatIsLosingItsVote) {
   SlotMap map = MakeMap();
-  map.nodes[3].rack = map.nodes[0].rack = "b";
-  map.nodes[2].rack = "a";
+  for (auto& [node, info] : map.nodes) info.incarnation = 1;
+  map.ranges[0].assignment = {.active = {1, {{0, 1}, {1, 1}, {2, 1}}},
+                              .pending = Configuration{2, {{0, 1}, {2, 1}, {3, 1}}}};
   const std::string bytes = EncodeRoutingTable(map, /*includes_followers=*/true);
-  const std::map<NodeId, uint16_t> expected_racks = {{0, 1}, {2, 2}, {3, 1}};
-  EXPECT_EQ(DecodeRoutingTable(bytes).value().racks, expected_racks);
-  for (const char* const suffix : {"\x01", "\x02\x01", "\x04\x01"}) {
-    EXPECT_FALSE(DecodeRoutingTable(bytes + suffix).ok());
-  }
+  EXPECT_EQ(DecodeRoutingTable(bytes).value().followers[0], (Followers{2, kNoNode}));
 }
 
 TEST(RoutingTableTest, RejectsTruncatedAndExtendedInput) {

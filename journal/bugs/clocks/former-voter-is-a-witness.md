@@ -1,0 +1,17 @@
+# A former follower vouched for a stale get
+
+**Found by** the author of the [witnesses](../../decisions/clocks/joint-pauses.md), by reasoning, and then reproduced on real processes in 5 of 5 runs.
+
+**How it showed.** A drain replaced a follower of a slot. Later the clocks of that node, of the leader and of a client stopped together. The two other voters overwrote a key, and the client then read the old value.
+
+**Cause.** A client fetches a routing table only if a leader redirects it or a call fails. So it kept the former follower as a witness for any time, not just for the 0.1 s that the known issue named.
+
+**Fix.** A claim names the version of the client's table. A node ignores it if one of its slots has since changed its voters, confirms the get instead, and tells the client to fetch the table. A table omits a follower that a pending configuration replaces, so the same version covers the activation.
+A cluster of three nodes is exempt, since no slot continues while two of them pause. A change of the leader alone is too.
+
+**Wrong guesses.** I first exempted the mere loss of a voter. But one of two voters can continue with a spare node.
+My first test passed without the fix. The kernel had queued the peers' heartbeats for the stopped processes, and the witness learned of its pause at once. A paused machine queues nothing, so the test now drops those packets.
+
+**Cost.** 8 bytes per get request. After such a change at a node, each client that reads from it fetches the table, at most every 50 ms, and gets confirmations until then. Such a get waits if its slot is changing its leader.
+
+**Tests.** `test_client_that_pauses_with_the_leader_and_a_former_follower_reads_no_stale_value`, `ClaimOfAnOutdatedRoutingTableIsIgnoredAndReported`, `OmitsAFollowerThatIsLosingItsVote` and `NodeThatIgnoresAClaimMakesTheClientRequestARoutingTable`.
