@@ -62,7 +62,7 @@ struct MapLineage {
   // Sorted and disjoint. They include the epoch of each configuration that has been replaced while
   // pending since its slot's last activation. See control/confirmation/superseded_epochs.h.
   std::vector<EpochRange> superseded_epochs;
-  // Sorted. The maps of this history with which an operator has discarded the maps of other nodes.
+  // Sorted. The maps of this history with which an operator has restored etcd or replaced a quorum.
   std::vector<MapStamp> forced_maps;
 
   bool operator==(const MapLineage&) const = default;

@@ -16,8 +16,11 @@ A starting node exits with the cause and keeps its files, and a running one repo
 | A version from the wall clock | The last decision would win by itself. But it rests on the clocks, and a rate that outruns 2^33 versions per restore exceeds the 53 bits of JSON readers and metrics. |
 | Recognizing the fork by the nodes' incarnations | A node that was only cut off keeps its incarnation. |
 
+**The fix had a gap.** It listed only restores that skip a voter. An independent model tester abandoned a forced history, and returned to the last two voters, which are a complete quorum of their own map. If the abandoned history had the higher version, it still replaced 30 of 30 values.
+Every restore is now listed (`NodeOfAnAbandonedForcedRestoreIsRefused`).
+
 **The same mistake elsewhere.** `force-recover` skipped the versions for its map, but gave its configurations the epochs from before that gap. After a rollback of etcd, a discarded log could thus end in the epoch of the recovered one. I saw that in the map, and did not make logs diverge by it.
 
-**Cost.** If both histories were forced, the returning node needs an empty directory even if its version is lower. Map format 5 has the list, with 16 bytes for each forced command. Restores by 0.4.0 and earlier are not listed, so two of those can still be confused.
+**Cost.** If both histories were restored or forced, the returning node needs an empty directory even if its version is lower. Map format 5 has the list, with 16 bytes for each forced command. Restores by 0.4.0 and earlier are not listed, so two of those can still be confused.
 
 **Tests.** `test_node_that_a_forced_restore_has_skipped_does_not_reinstate_its_history`, `DiscardedHistoryTest` and `ForcedRecoveryReusesNoEpochOfTheLostMaps`.

@@ -151,8 +151,7 @@ SlotMap MergeMaps(const SlotMap& left, const SlotMap& right, uint64_t commit_id)
   if (may_have_taken_effect) MergeSlots(trunk, branch, merged);
   MergeNodes(branch, may_have_taken_effect, merged);
   merged.lineage = {.ancestors = MergeAncestors(trunk, branch),
-                    .forced_maps = may_have_taken_effect ? MergeForcedMaps(trunk, branch)
-                                                         : trunk.lineage.forced_maps};
+                    .forced_maps = MergeForcedMaps(trunk, branch)};
   if (may_have_taken_effect) AddQuorumSets(branch, merged);
   AddQuorumSets(trunk, merged);
   if (may_have_taken_effect) InheritSupersededEpochs(branch, merged);

@@ -360,6 +360,8 @@ void MetadataClient::RestoreMetadata(bool is_forced, RestoreCallback on_done) {
       return on_done(absl::UnavailableError("this node has not stored its slot map in etcd yet"));
     }
     SlotMap map = CreateRestoredMap(*stored->map, loop_.GetRandom());
+    // Even a complete quorum discards the maps of nodes that have been forced without it.
+    map.lineage.forced_maps.push_back(GetStamp(map));
     const NodeSet contributors = protocol::MakeNodeSet(stored->fence.contributors);
     const bool has_quorum =
         HasQuorum(map, contributors, protocol::MakeNodeSet(stored->fence.restarted_nodes));
@@ -380,7 +382,6 @@ void MetadataClient::RestoreMetadata(bool is_forced, RestoreCallback on_done) {
       }
       map.catalog.ConfirmBatch(map.version);  // Only the missing nodes may know that it was.
     }
-    if (!has_quorum || !nodes.empty()) map.lineage.forced_maps.push_back(GetStamp(map));
     if (nodes.empty()) return CommitRestoredMap(*stored, map, std::move(on_done));
     AwaitContributions(*std::move(stored), std::move(map), std::move(on_done));
   });

@@ -765,6 +765,37 @@ TEST_F(DiscardedHistoryTest, SkippedNodesRejoinIfTheyHaveForcedNothing) {
   EXPECT_TRUE(cluster_.WaitUntilSettled());
 }
 
+TEST(EtcdRollbackTest, NodeOfAnAbandonedForcedRestoreIsRefused) {
+  BackupCluster cluster(4);
+  cluster.allows_forks = true;
+  for (const NodeId node : {0, 1}) {
+    cluster.KillNode(node);
+    ASSERT_TRUE(cluster.WaitForFailover(node, 10s));
+  }
+  const auto restore_from = [&](const NodeList& nodes) {
+    for (const NodeId node : {0, 1, 2, 3}) cluster.KillNode(node);
+    cluster.etcd.SetContents({});
+    for (const NodeId node : nodes) cluster.StartNode(node);
+    cluster.world.RunFor(3s);
+    ASSERT_EQ(
+        cluster.ExecuteAdmin(nodes[0], {{"command", "restore-metadata"}, {"force", true}}).status(),
+        absl::OkStatus());
+    cluster.world.RunFor(5s);
+  };
+  restore_from({0, 1});
+  for (int count = 0; count < 20; ++count) {
+    cluster.StartNode(1);
+    cluster.world.RunFor(2s);
+  }
+  const MapVersion abandoned_version = cluster.ReadMap().version;
+  restore_from({2, 3});
+  ASSERT_LT(cluster.ReadMap().version, abandoned_version);
+  cluster.StartNode(0);
+  cluster.world.RunFor(3s);
+  EXPECT_THAT(cluster.GetProcess(0).fatal_error.ToString(), testing::HasSubstr("has separated"));
+  EXPECT_EQ(cluster.GetProcess(2).agent->GetStatus().at("metadata"), "available");
+}
+
 // A log that ends in a reused epoch would pass for a prefix of the new leader's.
 TEST(EtcdRollbackTest, ForcedRecoveryReusesNoEpochOfTheLostMaps) {
   BackupCluster cluster(5);
