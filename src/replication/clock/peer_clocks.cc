@@ -127,8 +127,17 @@ bool PeerClocks::HasSampleAfter(NodeId node, Instant time) const {
 
 bool PeerClocks::IsPauseUnconfirmed(Instant time, Instant now) const {
   const Pause pause = suspected_pause_.Load();
-  return now < std::min(time, pause.end_time) + kPauseConfirmationTimeout &&
-         pause.duration > pauses_.GetMaxPauseAfter(pause.start_time) + kClockResolution;
+  time = std::min(time, pause.end_time);
+  if (now >= time + kPauseConfirmationTimeout || pause.duration <= kClockResolution) return false;
+  // One peer can have proved the pause, but another may yet show that it began later, and so
+  // counts for more slots.
+  for (NodeId node = 0; pause.duration > kMinTickGap && node < kMaxNodeCount; ++node) {
+    if (is_live_[node].load(std::memory_order_relaxed) && !HasSampleAfter(node, time) &&
+        peers_[node].Load().suspected_pause.end_time < pause.start_time) {
+      return true;
+    }
+  }
+  return pause.duration > pauses_.GetMaxPauseAfter(pause.start_time) + kClockResolution;
 }
 
 void PeerClocks::ConfirmPause(const Pause& pause) {

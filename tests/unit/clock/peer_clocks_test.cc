@@ -140,6 +140,26 @@ TEST_F(PeerClocksTest, PauseThatAConfirmationHasShownCountsAtTheNextHeartbeat) {
   EXPECT_EQ(GetSlotLagMs(), 0);
 }
 
+TEST_F(PeerClocksTest, WriteAwaitsThePeerWhoseSampleFollowsTheAnchorOfItsSlot) {
+  StartNodes(3);
+  for (const NodeId node : {1, 2}) machines_[node].continuity_start_time = GetTime(node);
+  machines_[1].is_silent = true;
+  RunHeartbeats(1);
+  clocks_.AnchorClock(kSlot, 2, {kUnixEpoch + real_time_, GetTime(0)});
+  RunHeartbeats(1);
+  real_time_ += 20s;
+  ShiftBothClocks(0, -20s);
+  const Instant arrival_time = GetTime(0);
+  std::swap(machines_[1].is_silent, machines_[2].is_silent);
+  RunHeartbeats(1);
+  ASSERT_EQ(GetSlotLagMs(), 20'000);
+  EXPECT_TRUE(peers_.IsPauseUnconfirmed(arrival_time, GetTime(0)));
+  machines_[2].is_silent = false;
+  RunHeartbeats(1);
+  EXPECT_EQ(GetSlotLagMs(), 0);
+  EXPECT_FALSE(peers_.IsPauseUnconfirmed(arrival_time, GetTime(0)));
+}
+
 TEST_F(PeerClocksTest, NoJumpOfAPeerThatTicksCountsAsAPause) {
   StartNodes(3);
   PeerClocks peer;
