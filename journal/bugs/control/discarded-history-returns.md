@@ -19,6 +19,9 @@ A starting node exits with the cause and keeps its files, and a running one repo
 **The fix had a gap.** It listed only restores that skip a voter. An independent model tester abandoned a forced history, and returned to the last two voters, which are a complete quorum of their own map. If the abandoned history had the higher version, it still replaced 30 of 30 values.
 Every restore is now listed (`NodeOfAnAbandonedForcedRestoreIsRefused`).
 
+**A regression,** which that tester found too. With an empty etcd, the history whose nodes started first filled the fence, the others exited, and a plain restore committed it. Before, the higher version had won.
+A node that cannot be merged now lists itself in the fence and waits, and every restore refuses until the operator has deleted the keys (`NoRestoreChoosesBetweenBothHistoriesByTheOrderOfTheirStarts`).
+
 **The same mistake elsewhere.** `force-recover` skipped the versions for its map, but gave its configurations the epochs from before that gap. After a rollback of etcd, a discarded log could thus end in the epoch of the recovered one. I saw that in the map, and did not make logs diverge by it.
 
 **Cost.** If both histories were restored or forced, the returning node needs an empty directory even if its version is lower. Map format 5 has the list, with 16 bytes for each forced command. Restores by 0.4.0 and earlier are not listed, so two of those can still be confused.

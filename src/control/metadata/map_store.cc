@@ -21,7 +21,10 @@ std::string EncodeHead(const SlotMap& map, const Fence& fence) {
   AppendFixed(head, kHeadFormatVersion);
   AppendFixed(head, protocol::GetStamp(map));
   protocol::AppendNodeIds(head, fence.contributors);
-  if (!fence.restarted_nodes.empty()) protocol::AppendNodeIds(head, fence.restarted_nodes);
+  if (!fence.restarted_nodes.empty() || !fence.conflicting_nodes.empty()) {
+    protocol::AppendNodeIds(head, fence.restarted_nodes);
+  }
+  if (!fence.conflicting_nodes.empty()) protocol::AppendNodeIds(head, fence.conflicting_nodes);
   return head;
 }
 
@@ -90,9 +93,9 @@ absl::StatusOr<StoredMap> MapStore::DecodeValues(std::vector<KeyValue> values,
   const auto format_version = reader.ReadFixed<uint8_t>();
   const auto stamp = reader.ReadFixed<protocol::MapStamp>();
   stored.fence.contributors = protocol::ReadNodeIds<std::vector<NodeId>>(reader, kMaxNodeCount);
-  if (!reader.IsAtEnd()) {
-    stored.fence.restarted_nodes =
-        protocol::ReadNodeIds<std::vector<NodeId>>(reader, kMaxNodeCount);
+  for (auto* const nodes : {&stored.fence.restarted_nodes, &stored.fence.conflicting_nodes}) {
+    if (!reader.IsAtEnd())
+      *nodes = protocol::ReadNodeIds<std::vector<NodeId>>(reader, kMaxNodeCount);
   }
   if (!reader.IsValid() || format_version != kHeadFormatVersion) {
     return absl::DataLossError(

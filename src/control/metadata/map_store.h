@@ -24,8 +24,9 @@ using RegistrationBatch = std::vector<RegistrationRequest>;
 // The store is fenced while it lists contributors, which makes every Commit() fail. No safety rule
 // rests on these lists: a restored map needs a quorum like any other.
 struct Fence {
-  std::vector<NodeId> contributors;     // The nodes whose maps have been merged into the store's.
-  std::vector<NodeId> restarted_nodes;  // The contributors whose process has not registered yet.
+  std::vector<NodeId> contributors;       // The nodes whose maps have been merged into the store's.
+  std::vector<NodeId> restarted_nodes;    // The contributors whose process has not registered yet.
+  std::vector<NodeId> conflicting_nodes;  // Their maps are of another history, and are not merged.
 };
 
 struct StoredMap {

@@ -39,6 +39,13 @@ NodeSet GetActiveAndPendingVoters(const SlotMap& map) {
   return nodes;
 }
 
+absl::Status MakeConflictError(const Fence& fence, const std::string& cluster_name) {
+  return absl::FailedPreconditionError(fmt::format(
+      "nodes {} have the slot map of another history than nodes {}; stop the nodes whose writes "
+      "are to be discarded, delete the keys under /{}/, and run `slotkv cluster restore-metadata`",
+      fmt::join(fence.conflicting_nodes, ", "), fmt::join(fence.contributors, ", "), cluster_name));
+}
+
 Duration GetRandomDelay(io::EventLoop& loop, Duration max_delay) {
   return Duration(loop.GetRandom() % max_delay.count());
 }
@@ -198,6 +205,7 @@ absl::Status MetadataClient::HandleStoredMap(const MapPointer& known_map, Stored
         "etcd; empty the data directory to join the history in etcd, or stop that history's nodes "
         "and delete the keys under /{}/ to discard it",
         known_map->version, stored.map->version, cluster_name_));
+    if (!stored.fence.contributors.empty()) return RecordConflict(stored);
     SetState(MetadataState::kForeign, status);
     if (!is_polling_) on_fatal_error_(status);
   } else if (!stored.map || !stored.fence.contributors.empty() ||
@@ -223,6 +231,18 @@ absl::Status MetadataClient::HandleStoredMap(const MapPointer& known_map, Stored
   return status;
 }
 
+// Only the order in which the nodes have started has put the other history into the fence.
+absl::Status MetadataClient::RecordConflict(const StoredMap& stored) {
+  Fence fence = stored.fence;
+  if (std::ranges::count(fence.conflicting_nodes, node_) == 0) {
+    fence.conflicting_nodes.push_back(node_);
+    store_.ReplaceFence(stored, fence, [](const absl::Status& /*status*/) {});
+  }
+  absl::Status status = MakeConflictError(fence, cluster_name_);
+  SetState(MetadataState::kForeign, status);
+  return status;
+}
+
 // The next refresh repeats a write that fails. The compare-and-swap also makes a stale read
 // harmless, since the write then has no effect.
 void MetadataClient::FenceStore(const MapPointer& known_map, StoredMap stored) {
@@ -232,7 +252,9 @@ void MetadataClient::FenceStore(const MapPointer& known_map, StoredMap stored) {
   if (is_fence_fresh_ && is_listed && is_covered) return;
   // The lists may come from a backup of an earlier fence. Running nodes add themselves again.
   is_fence_fresh_ &= !is_listed;
-  Fence fence = is_fence_fresh_ ? stored.fence : Fence{};
+  Fence fence =
+      is_fence_fresh_ ? stored.fence : Fence{.conflicting_nodes = stored.fence.conflicting_nodes};
+  std::erase(fence.conflicting_nodes, node_);
   fence.contributors.push_back(node_);
   if (!is_polling_) fence.restarted_nodes.push_back(node_);
   SLOTKV_PROBE("control.store_fenced");
@@ -347,6 +369,9 @@ void MetadataClient::RestoreMetadata(bool is_forced, RestoreCallback on_done) {
   store_.Read(nullptr, [this, is_forced,
                         on_done = std::move(on_done)](absl::StatusOr<StoredMap> stored) mutable {
     if (!stored.ok()) return on_done(stored.status());
+    if (!stored->fence.conflicting_nodes.empty()) {
+      return on_done(MakeConflictError(stored->fence, cluster_name_));
+    }
     if (state_ == MetadataState::kForeign) {
       return on_done(absl::FailedPreconditionError(fmt::format(
           "etcd holds another cluster or history; stop its nodes, and delete the keys under /{}/",

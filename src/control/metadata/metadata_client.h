@@ -99,6 +99,8 @@ class MetadataClient {
   void CommitMap(protocol::SlotMap next, const RegistrationRequest* own_request,
                  StatusCallback on_done);
   absl::Status HandleStoredMap(const MapPointer& known_map, StoredMap stored);
+  // Keeps the fence of `stored` from being restored. Returns the cause.
+  absl::Status RecordConflict(const StoredMap& stored);
   void FenceStore(const MapPointer& known_map, StoredMap stored);
   // Waits for further contributions to `stored`, and then fails if another node of `map` runs.
   void AwaitContributions(StoredMap stored, protocol::SlotMap map, RestoreCallback on_done);

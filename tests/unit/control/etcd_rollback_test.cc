@@ -760,6 +760,28 @@ TEST_F(DiscardedHistoryTest, BackupOfItsEtcdIsRefusedAndCanBeDeleted) {
   EXPECT_EQ(cluster_.ReadMap().lineage.forced_maps.front(), map.lineage.forced_maps.front());
 }
 
+TEST_F(DiscardedHistoryTest, NoRestoreChoosesBetweenBothHistoriesByTheOrderOfTheirStarts) {
+  for (const NodeId node : discarded_nodes_) cluster_.KillNode(node);
+  DiscardHistory();
+  const SlotMap map = cluster_.ReadMap();
+  for (const NodeId node : {0, 1, 2}) cluster_.KillNode(node);
+  cluster_.etcd.SetContents({});
+  for (const NodeId node : {3, 0, 1, 2, 4, 5, 6}) {
+    cluster_.StartNode(node);
+    cluster_.world.RunFor(1s);
+  }
+  for (const NodeId node : {0, 3}) {
+    EXPECT_THAT(cluster_.ExecuteAdmin(node, {{"command", "restore-metadata"}}).status().ToString(),
+                testing::HasSubstr("nodes 0, 1, 2 have the slot map of another history"));
+  }
+  EXPECT_EQ(cluster_.GetProcess(0).fatal_error, absl::OkStatus());
+
+  for (const NodeId node : discarded_nodes_) cluster_.KillNode(node);
+  ForceRestore(0);
+  EXPECT_EQ(cluster_.ReadMap().lineage.forced_maps.front(), map.lineage.forced_maps.front());
+  EXPECT_EQ(GetMetadataState(0), "available");
+}
+
 TEST_F(DiscardedHistoryTest, SkippedNodesRejoinIfTheyHaveForcedNothing) {
   for (const NodeId node : {0, 1, 2}) cluster_.StartNode(node);
   EXPECT_TRUE(cluster_.WaitUntilSettled());
