@@ -114,7 +114,9 @@ bool Connection::DrainPipeline(Duration drain_time) {
       flow_.ResumeForShedding();
     }
   }
-  if (IsWithholdingRefusals() && is_awaiting_input_ && session_->IsBetweenRequests() &&
+  // `is_awaiting_input_` stays false if the last slice has ended in a yield or with a full buffer.
+  if (IsWithholdingRefusals() && stalled_bytes_ == 0 && !stream_->HasReadAheadInput() &&
+      !stream_->HasUndeliveredInput() && session_->IsBetweenRequests() &&
       core_.GetLoop().GetTime() >= arrival_time_ + kRefusedPipelinePause &&
       !stream_->QueryDelivery().has_unread_input) {
     CloseAfterReplies();

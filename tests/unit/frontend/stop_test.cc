@@ -1,4 +1,5 @@
 // A node that stops while a client is still sending a pipeline.
+#include "frontend/connection/connection.h"
 #include "tests/unit/frontend/fixture.h"
 
 namespace slotkv::frontend {
@@ -45,6 +46,21 @@ TEST_F(StopTest, AnswersEveryCommandOfASlowPipeline) {
   }
   EXPECT_EQ(success_count, GetNode().submitted_writes.size());
   EXPECT_TRUE(world_.RunUntil([&] { return has_stopped_; }, 1s));
+}
+
+TEST_F(StopTest, SendsTheRefusalsIfThePipelineEndsWithAFullSlice) {
+  StopDuringPipeline();
+  SendSlowly(4s);
+  std::string commands;
+  for (size_t work = 0; work < FlowControl::kSliceWork; work += Connection::kItemWork) {
+    commands += "GET a\r\n";
+    ++write_count_;
+  }
+  loader_->Send(commands);
+  for (size_t index = 0; index < write_count_ && !HasFailure(); ++index) {
+    EXPECT_THAT(loader_->ReadReply(),
+                testing::AnyOf("+OK\r\n", testing::HasSubstr("this node is stopping")));
+  }
 }
 
 TEST_F(StopTest, RefusesNoLaterPipeline) {
