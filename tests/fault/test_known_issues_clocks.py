@@ -35,13 +35,20 @@ FILE* fopen64(const char* path, const char* mode) {
 """
 
 
-def measure_expiry_delay(cluster, key, max_expiry_time):
+def put_expiring_key(cluster, key):
+    """Returns the earliest and the latest time at which `key` should expire."""
+    min_expiry_time = time.monotonic() + HOUR_SECONDS
+    execute_until_accepted(cluster.connect_to_cluster(), "SET", key, "value", "EX", HOUR_SECONDS)
+    return min_expiry_time, time.monotonic() + HOUR_SECONDS
+
+
+def measure_expiry_delay(cluster, key, min_expiry_time, max_expiry_time):
     """Returns a lower bound, in seconds, on how long `key` will outlive `max_expiry_time`."""
     client = cluster.connect_to_cluster()
     execute_until_accepted(client, "PTTL", key)  # The next call does not await the slot.
     start_time = time.monotonic()
     remaining_ms = execute_until_accepted(client, "PTTL", key)
-    assert remaining_ms > 0
+    assert remaining_ms + 2 >= (min_expiry_time - time.monotonic()) * 1000
     return start_time + remaining_ms / 1000 - max_expiry_time
 
 
@@ -83,12 +90,14 @@ def test_time_to_live_counts_a_reboot_of_all_replicas(cluster, tmp_path):
     library_path = tmp_path / "boot.so"
     cluster.programs.run_command(
         "cc", "-shared", "-fPIC", "-o", library_path, "-x", "c", "-", stdin=BOOT_LIBRARY_SOURCE)
-    execute_until_accepted(cluster.connect_to_cluster(), "SET", "key", "value", "EX", HOUR_SECONDS)
-    max_expiry_time = time.monotonic() + HOUR_SECONDS
+    put_time = time.monotonic()  # The last checkpoint may be that of the put.
+    expiry_times = put_expiring_key(cluster, "key")
     cluster.kill_processes(*NODES)
     time.sleep(PAUSE_SECONDS)
     cluster.run_local("start", environment={"LD_PRELOAD": str(library_path)})
-    delay_seconds = measure_expiry_delay(cluster, "key", max_expiry_time)
+    downtime_seconds = time.monotonic() - put_time
+    delay_seconds = measure_expiry_delay(cluster, "key", *expiry_times)
+    assert delay_seconds <= downtime_seconds + 1
     with expect_known_bug():
         assert delay_seconds < 1
 
@@ -98,8 +107,7 @@ def test_write_during_a_pause_of_two_replicas_delays_no_other_key(cluster, tmp_p
     cluster.create(cores=1, server_option="read-mode=client_clock")
     pause_path = restart_with_stoppable_clocks(cluster, [0, 1], tmp_path)
     [key] = cluster.list_keys_of_leader(0, 1)
-    execute_until_accepted(cluster.connect_to_cluster(), "SET", key, "value", "EX", HOUR_SECONDS)
-    max_expiry_time = time.monotonic() + HOUR_SECONDS
+    expiry_times = put_expiring_key(cluster, key)
     connection = cluster.connect_to_node(0).connection_pool.get_connection("SET")
     *processes, third_node = cluster.get_processes(*NODES)
     suspend_with_clocks(processes, pause_path, 2 * PAUSE_SECONDS)
@@ -111,7 +119,8 @@ def test_write_during_a_pause_of_two_replicas_delays_no_other_key(cluster, tmp_p
     third_node.resume()
     read_acceptance(connection)
     time.sleep(1)  # The third node's heartbeats show the pause.
-    delay_seconds = measure_expiry_delay(cluster, key, max_expiry_time)
+    delay_seconds = measure_expiry_delay(cluster, key, *expiry_times)
+    assert delay_seconds <= 2 * PAUSE_SECONDS + 1
     with expect_known_bug():
         assert delay_seconds < 1
 

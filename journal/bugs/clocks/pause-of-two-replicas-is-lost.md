@@ -10,7 +10,7 @@
 Each heartbeat now tells since when its sender has had no gap of over 0.5 s. One peer proves a pause of over 0.5 s that it has measured since then. The same holds for any count of nodes.
 
 **A regression.** A pause counts for the slots that were anchored before a peer's last sample. The first peer's proof ended the wait of expiring writes, although the second peer's sample could be later. Their slots then lost the pause.
-I found that by reading, after one run in about 25 of the paused leader's test had half of its keys late; I could not show that it was that run's cause. After such a pause, writes now await every live peer, for up to 1 s (`WriteAwaitsThePeerWhoseSampleFollowsTheAnchorOfItsSlot`).
+I found that by reading, after one run in about 25 of the paused leader's test had half of its keys late. Those were the low slots, whose writes are released first, which fits; the run could not be repeated. After such a pause, writes now await every live peer, for up to 1 s (`WriteAwaitsThePeerWhoseSampleFollowsTheAnchorOfItsSlot`).
 
 **Rejected on paper.** Sending the sum of the gaps would lose only the length of a stall, not all time before it. But the receiver would need that sum as of a sample which any core may have recorded, and a wrong one would count a jump.
 

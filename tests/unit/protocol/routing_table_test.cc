@@ -53,6 +53,9 @@ TEST(RoutingTableTest, OmitsAFollowerThatIsLosingItsVote) {
                               .pending = Configuration{2, {{0, 1}, {2, 1}, {3, 1}}}};
   const std::string bytes = EncodeRoutingTable(map, /*includes_followers=*/true);
   EXPECT_EQ(DecodeRoutingTable(bytes).value().followers[0], (Followers{2, kNoNode}));
+  for (const char* const suffix : {"\x01", "\x02\x01", "\x04\x01"}) {
+    EXPECT_FALSE(DecodeRoutingTable(bytes + suffix).ok());
+  }
 }
 
 TEST(RoutingTableTest, RejectsTruncatedAndExtendedInput) {
