@@ -148,6 +148,8 @@ struct SlotMap {
   std::vector<NodeId> initial_nodes;
   size_t initial_slot_count = 0;
   CatalogHead catalog;
+  // Ascending. The versions that the latest restarts have skipped, which no ancestor has.
+  std::vector<EpochRange> version_gaps;
 
   const SlotAssignment& GetAssignment(SlotId slot) const {
     return std::ranges::lower_bound(ranges, slot, {}, &SlotRange::last)->assignment;

@@ -18,7 +18,7 @@ constexpr uint8_t kFormatVersion = 5;
 constexpr uint8_t kFirstCatalogFormatVersion = 3;
 // Before it, a map had no CatalogRecovery and no original targets.
 constexpr uint8_t kFirstOriginalTargetFormatVersion = 4;
-// Before it, a map had no superseded epochs and no forced maps.
+// Before it, a map had no superseded epochs, forced maps or version gaps.
 constexpr uint8_t kFirstSupersededEpochFormatVersion = 5;
 // One varint holds the state of a node in these low bits, and its impairment above them.
 constexpr int kNodeStateBitCount = 2;
@@ -265,6 +265,7 @@ absl::StatusOr<MapDelta> DecodeMapDelta(std::string_view bytes) {
                                           : std::vector<EpochRange>{{0, changes.version}};
   if (format_version >= kFirstSupersededEpochFormatVersion) {
     changes.lineage.forced_maps = ReadStamps(reader, changes.version);
+    changes.version_gaps = ReadEpochRanges(reader, changes.version);
   }
   delta.removed_nodes = ReadNodeIds<std::vector<NodeId>>(reader, kMaxNodeCount);
   for (const NodeId node : ReadNodeIds<std::vector<NodeId>>(reader, kMaxNodeCount)) {
@@ -328,6 +329,7 @@ std::string EncodeMapDelta(const SlotMap& base, const SlotMap& next) {
   AppendLineage(output, next.lineage);
   AppendEpochRanges(output, next.lineage.superseded_epochs);
   AppendStamps(output, next.lineage.forced_maps);
+  AppendEpochRanges(output, next.version_gaps);
   AppendNodeChanges(output, base, next);
   AppendRangeChanges(output, base, next);
   AppendFixed(output, ComputeChecksum(output));

@@ -145,3 +145,21 @@ def test_current_file_is_kept_if_only_etcd_and_slot_maps_are_lost(cluster, tmp_p
     cluster.run_cli("cluster", "restore-metadata", "--timeout", TIMEOUT_SECONDS)
     cluster.wait_until_settled()
     assert cluster.connect_to_cluster().get("key") == b"acknowledged"
+
+
+@pytest.mark.parametrize("are_others_running", [True, False])
+def test_directory_of_a_discarded_history_does_not_pass_for_a_rollback_of_etcd(
+        cluster, tmp_path, are_others_running):
+    cluster.create(cores=1)
+    directory, _ = discard_history(cluster, tmp_path, 3 * MAX_VERSION_GAP + 1000)
+    if are_others_running:
+        cluster.run_local("start")
+        cluster.wait_until_settled()
+        cluster.run_local("stop-node", "--node", 2)
+    shutil.rmtree(cluster.get_data_directory(2))
+    directory.rename(cluster.get_data_directory(2))
+    assert "a return to a cold copy" in cluster.run_local("start", expected_status=1).stderr
+    shutil.rmtree(cluster.get_data_directory(2))
+    cluster.run_local("start")
+    cluster.wait_until_settled()
+    assert cluster.connect_to_cluster().get("key") == b"acknowledged"

@@ -37,6 +37,10 @@
 
 **An independent model tester** met the opposite error. All nodes stop, etcd alone is restored, and a node without its present `slot_maps` starts first. Until another node fences etcd, that node cannot tell the case from a cold copy, so it exits. Its advice was to empty the directory, which would have deleted a current replica. The error now names both cases and `restore-metadata` (`test_current_file_is_kept_if_only_etcd_and_slot_maps_are_lost`). Waiting instead of exiting would leave a node with a discarded file waiting for ever.
 
+**Another independent model tester** returned a node's whole directory, whose map had the higher version. The node took etcd for rolled back, and merged its map over the running one. The plain `restore-metadata` that every node then asked for replaced 100 of 100 acknowledged values, or left the slots down. I had seen that report in the first runs, and had taken it for a safe outcome.
+
+A higher confirmed version had counted as a descendant. The map now lists the last 64 ranges of versions that restarts have skipped. If the confirmed history of one map has skipped a confirmed map of the other, both forks took effect, which no rollback of etcd causes. The node then neither merges nor adopts the map, and exits (`test_directory_of_a_discarded_history_does_not_pass_for_a_rollback_of_etcd`, `VersionGapsTest`). The list adds up to about 500 bytes to every map and delta. It does not reach a fork after which the higher history has 64 more restarts above the other's version, or a restore of the metadata.
+
 **What remains.** Epochs are only numbers. If the random gaps give the file exactly the epochs of this history, it passes: a chance of about one in a million for each epoch that the map names. A list of over 64 ranges joins the closest ones, and then accepts the epochs between them. That takes 64 restarts during which one slot never activates. A map of an earlier format stands for all epochs up to its version, until its pending configurations are active.
 
 **Cost.** Map format 5. One more pass over the ranges for each map. One pass over the slots at the start, and 16 bytes for each until the registration. A node that has lost `slot_maps` while etcd was rolled back is refused until `restore-metadata`. A node that `restore-metadata --force` has discarded can be refused until its slots have a new configuration.

@@ -148,6 +148,10 @@ SlotMap MergeMaps(const SlotMap& left, const SlotMap& right, uint64_t commit_id)
   SlotMap merged = trunk;
   merged.version = std::max(left.version, right.version) + 1;
   merged.commit_id = commit_id;
+  // The maps of `branch` become ancestors too, and can have the versions of later gaps.
+  std::erase_if(merged.version_gaps, [version = GetConfirmedAncestor(trunk).version](auto gap) {
+    return gap.last >= version;
+  });
   if (may_have_taken_effect) MergeSlots(trunk, branch, merged);
   MergeNodes(branch, may_have_taken_effect, merged);
   merged.lineage = {.ancestors = MergeAncestors(trunk, branch),

@@ -5,6 +5,7 @@
 
 #include "base/instrumentation.h"
 #include "control/confirmation/map_quorum.h"
+#include "control/confirmation/version_gaps.h"
 #include "control/metadata/map_merge.h"
 
 namespace slotkv::control {
@@ -198,12 +199,14 @@ absl::Status MetadataClient::HandleStoredMap(const MapPointer& known_map, Stored
     if (!is_polling_ || !known_map->initial_nodes.empty()) on_fatal_error_(status);
   } else if (!status.ok()) {
     on_fatal_error_(status);
-  } else if (stored.map && known_map && AreHistoriesIrreconcilable(*stored.map, *known_map)) {
+  } else if (stored.map && known_map &&
+             (AreHistoriesIrreconcilable(*stored.map, *known_map) ||
+              AreBothForksConfirmed(*stored.map, *known_map))) {
     SLOTKV_PROBE("control.irreconcilable_history_refused");
     status = absl::FailedPreconditionError(fmt::format(
-        "a forced restore or recovery has separated slot map {} in slot_maps from slot map {} in "
-        "etcd; empty the data directory to join the history in etcd, or stop that history's nodes "
-        "and delete the keys under /{}/ to discard it",
+        "a return to a cold copy or a forced restore or recovery has separated slot map {} in "
+        "slot_maps from slot map {} in etcd; empty the data directory to join the history in etcd, "
+        "or stop that history's nodes and delete the keys under /{}/ to discard it",
         known_map->version, stored.map->version, cluster_name_));
     if (!stored.fence.contributors.empty()) return RecordConflict(stored);
     SetState(MetadataState::kForeign, status);
@@ -276,7 +279,8 @@ SlotMap MetadataClient::CreateNextMap(const RegistrationRequest* own_request) co
   for (const RegistrationRequest& request : GetQueuedRegistrations()) {
     if (gap == 0) gap = GetVersionGap(request, next);
   }
-  next.version += 1 + gap;
+  SkipVersions(next, gap);
+  ++next.version;
   // It comes first, so that a request of the node's previous process has no effect.
   if (own_request != nullptr) ApplyRegistration(*own_request, next);
   for (const RegistrationRequest& request : GetQueuedRegistrations()) {

@@ -87,10 +87,10 @@ TEST(SupersededEpochsTest, MapOfFormat4MayHaveSupersededAnyEarlierEpoch) {
   SlotMap map = CreateActiveMap(3);
   map.ranges[0].assignment.pending = CreateConfiguration(13, {0, 1});
   std::string bytes = protocol::EncodeSlotMap(map);
-  // Format 4 lacks the counts of ranges and of forced maps. A range changes the first of them.
+  // Format 4 lacks the counts of ranges, forced maps and gaps. A range changes the first of them.
   map.lineage.superseded_epochs = {{1, 1}};
   const std::string longer_bytes = protocol::EncodeSlotMap(map);
-  bytes.erase(std::ranges::mismatch(bytes, longer_bytes).in1 - bytes.begin(), 2);
+  bytes.erase(std::ranges::mismatch(bytes, longer_bytes).in1 - bytes.begin(), 3);
   bytes.front() = 4;
   bytes.resize(bytes.size() - sizeof(uint64_t));
   AppendFixed(bytes, ComputeChecksum(bytes));
