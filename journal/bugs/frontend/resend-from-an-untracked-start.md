@@ -63,3 +63,27 @@ the replay window holds. Each is the trade-off of the proof, decided for the new
 
 **Tests.** `tests/integration/test_slow_pipelines.py`, `test_resend_from_the_middle_revives_no_key` and `OriginSeriesTest`. All of the first two that expect a
 refusal fail without the fix. `test_resend_after_a_new_write_revives_no_key` is expected to fail.
+
+## A last attempt at the remaining gaps
+
+**Built: the filter also after a new write.** It applied to every write in a series, either always, or only while its generation had at most 20 keys per block. One
+run each, on three nodes of 64 MiB:
+
+| Case | Released | While not crowded | Always |
+|---|---|---|---|
+| A slow pipeline of 200 writes is resent after 100 new ones: applied twice | 120 | 0 | 0 |
+| The same with 12,000 writes | 11,900 | 11,900 | The test failed before its result |
+| A pool of four renews 30 of 500 keys per pipeline, beside 5 new writes, and one connection is reset: errors in the next 3,500 writes of the other three | 60 | 994 | 1,019 |
+
+It closes the gap only under a light load, and there one reset fails over a quarter of a healthy pool's writes, which clients do not retry. It was not kept. The
+renewal and the resend are the same segments, so no rule separates them. A limit to a connection's first piece spares the pool, but misses the resend: a stock
+client's resend begins with a new write only if that write had failed in a pipeline that outlasted an outage, and such a pipeline is slow.
+
+The other gaps were not built. Each has a twin with the same input, or exceeds any bounded memory:
+
+| The resend | Why no rule refuses it alone |
+|---|---|
+| Contains a write twice, in two pieces | Its twin has read the first refusal, and repeats the write on purpose. If that is refused too, so is every later repetition, and the write is impossible for 60 s. |
+| Comes from another address | Its twin is another host's renewal. The filter cannot use up a refusal, so the errors of the table above would reach every host. |
+| Was first sent in pieces of under 512 bytes | Its twin has awaited each reply, and a new connection sends an earlier command again, such as the `DEL` of a lock. No supported client splits a pipeline so. |
+| Was first sent over 60 s ago, beside 2,048 idle connections, or to a slot that has since moved or restarted | The first proof: the writes and the connections that a resend may repeat are unbounded, and the memory of a node, a copy and a replay window is not. A larger bound only moves the gap. |
