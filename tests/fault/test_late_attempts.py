@@ -1,5 +1,6 @@
 """An attempt of a RESP write arrives after a later attempt has been answered."""
 
+import concurrent.futures
 import contextlib
 import itertools
 import socket
@@ -7,6 +8,7 @@ import time
 
 import pytest
 
+from harness.known_bugs import expect_known_bug, mark_known_bug
 from harness.programs import MIB, wait_until
 from harness.wire import encode_command
 from network import CLIENTS, run_nft
@@ -128,6 +130,40 @@ def test_equal_write_awaits_a_reply_that_the_cluster_delays(partitionable_experi
             assert second_reader.readline() == OK
 
 
+@contextlib.contextmanager
+def drop_output(connection, hook):
+    """Drops the node's segments to `connection`. With the hook "output", its kernel knows that."""
+    run_nft([f"add chain ip faults replies {{ type filter hook {hook} priority 1; }}",
+             f"add rule ip faults replies tcp dport {connection.getsockname()[1]} drop"])
+    yield
+    run_nft(["flush chain ip faults replies"])
+
+
+@pytest.mark.parametrize("hook", [None, "input", "output"])
+def test_resend_is_refused_if_a_proxy_reads_the_reply_after_an_outage(
+    partitionable_experiment, hook
+):
+    """Its client has timed out, but the node gets the FIN only after the acknowledgement."""
+    cluster, key = start_cluster(partitionable_experiment)
+    command = (b"SET", key, b"value")
+    with cluster.open_socket(RECEIVER) as proxy, proxy.makefile("rb") as reader:
+        with drop_output(proxy, hook) if hook else contextlib.nullcontext():
+            send_commands(proxy, command)
+            delete_key_once_present(cluster, key)
+            time.sleep(2.5)
+        assert reader.readline() == OK
+    assert run_commands(cluster, OBSERVER, command) == [REFUSAL if hook else OK]
+
+
+def test_reply_that_its_host_drops_does_not_prove_a_connection_open(partitionable_experiment):
+    cluster, key = start_cluster(partitionable_experiment)
+    command = (b"SET", key, b"value")
+    with cluster.open_socket(RECEIVER) as connection, drop_output(connection, "output"):
+        send_commands(connection, command)
+        delete_key_once_present(cluster, key)
+        assert run_commands(cluster, OBSERVER, command) == [REFUSAL]
+
+
 @pytest.mark.parametrize("row_count", [20, 1000, 10000])
 def test_late_pipeline_is_dropped_although_its_fin_is_queued(experiment, row_count):
     """A paused node's full receive buffer keeps the client's FIN on the client's host."""
@@ -143,6 +179,41 @@ def test_late_pipeline_is_dropped_although_its_fin_is_queued(experiment, row_cou
         deletes = [(b"DEL", key) for key in keys]
         assert run_commands(cluster, OBSERVER, *deletes) == [b":1\r\n"] * row_count
     assert wait_until_disconnected(cluster, RECEIVER).dbsize() == 0
+
+
+def count_keys_revived_by_a_proxy(experiment, row_count, value_size):
+    """The proxy sends all its input before the client's FIN, and reads every reply."""
+    cluster, _ = start_cluster(experiment)
+    keys = [b"row-%d" % index for index in range(row_count)]
+    pipeline = [(b"SET", key, bytes(value_size)) for key in keys]
+
+    def forward_input(proxy):
+        send_commands(proxy, *pipeline)
+        time.sleep(0.3)  # The client's timeout.
+        proxy.shutdown(socket.SHUT_WR)
+
+    with concurrent.futures.ThreadPoolExecutor() as pool, cluster.open_socket(RECEIVER) as proxy:
+        with experiment.pause_processes(RECEIVER):
+            sender = pool.submit(forward_input, proxy)
+            concurrent.futures.wait([sender], timeout=2)
+            assert run_commands(cluster, OBSERVER, *pipeline) == [OK] * row_count
+            deletes = [(b"DEL", key) for key in keys]
+            assert run_commands(cluster, OBSERVER, *deletes) == [b":1\r\n"] * row_count
+        with contextlib.suppress(ConnectionError):
+            while proxy.recv(MIB):
+                pass
+    return wait_until_disconnected(cluster, RECEIVER).dbsize()
+
+
+def test_late_pipeline_is_dropped_although_a_proxy_reads_its_refusals(experiment):
+    assert count_keys_revived_by_a_proxy(experiment, 1000, 1) == 0
+
+
+@mark_known_bug("a proxy that holds the client's FIN acknowledges the probe", strict=False)
+def test_late_pipeline_is_dropped_although_a_proxy_holds_its_fin(experiment):
+    revived_count = count_keys_revived_by_a_proxy(experiment, 1000, 5000)
+    with expect_known_bug():
+        assert revived_count == 0
 
 
 def test_pipeline_runs_while_its_client_reads_no_reply(experiment):

@@ -13,3 +13,44 @@ lengthen it.
 **Still open.** A client that gives up while the reply is between the node and itself sends the same bytes as one that reads it and closes.
 
 **Test.** `test_write_is_remembered_if_a_proxy_reads_its_reply_after_the_client_timeout`.
+
+## The reply arrives after a link outage
+
+**Found by** an independent model tester of recorded histories, as 16 revived keys of three redis-py pipelines behind HAProxy. The cause was unknown at first.
+
+**Symptom.** With client timeouts of 1 s, dropping only a node's replies for 2.5 s revived 103 sampled keys in a minute. With timeouts of 45 s, two histories of the
+older build held. So the filter of forgotten writes had nothing to do with it.
+
+**Cause.** The node had already sent its replies when the client gave up, so no operation was left to notice the FIN. When the link healed, HAProxy took the replies and
+closed cleanly. That settled the writes, and the resend ran, often the one that had been waiting for exactly this acknowledgement.
+
+**Fix.** A report notes a retransmission timeout while the peer's window is open. The connection then counts as lost at its end, unless its client has gone on for a
+second. Acknowledgements count only 250 ms after the outage, by when the FIN has followed them.
+
+**Two failed versions.** The history still revived 157 keys, and then 28. Its firewall drops the replies on the node's own host. The kernel then counts the attempts as
+probes of the window, and each advances the time of the last output. That time had also counted as proof that the client was connected, with which the
+[shortened wait](slowness-refuses-equal-writes.md) ended. With both corrected, the history held.
+
+**Rejected.** The gap between the last input and the FIN: a proxy sends its FIN only after its own retransmissions. A count of all retransmissions: loss probes
+occur without any fault.
+
+**Cost.** A client that waits out an outage and then closes gets one `UNKNOWNOUTCOME` for an equal write. The outage must last about 0.5 s, and a replica must be able to ask
+the node meanwhile, as the node's own replica can.
+
+**Tests.** `test_resend_is_refused_if_a_proxy_reads_the_reply_after_an_outage` and `test_reply_that_its_host_drops_does_not_prove_a_connection_open`.
+
+## A late pipeline behind a proxy
+
+**Found by** an independent model tester of the [fix for slow processors](slowness-refuses-equal-writes.md). 0.4.0 has it too.
+
+**Symptom.** A node was paused while a pipeline waited behind HAProxy. The client resent it elsewhere, and the first attempt later revived deleted keys.
+
+**Cause.** The guard takes an acknowledgement for a sign of the client's life, but HAProxy acknowledges for a client that has left.
+
+**Fix.** If the FIN has reached the node and shows a timeout, later acknowledgements prove nothing.
+
+**Still open.** A pipeline that exceeds the node's receive window keeps the FIN at the proxy. Its writes start after the pause, on a connection that acknowledges the probe,
+as those of a client that has waited do. Refusing every such write that equals one of the pause would be safe, and was not built: the node would have to date input that it has not read, and
+`test_repeated_pipeline_of_a_live_client_runs_after_a_silence` forbids the simpler rule by the connection's silence.
+
+**Tests.** `test_late_pipeline_is_dropped_although_a_proxy_reads_its_refusals`. `test_late_pipeline_is_dropped_although_a_proxy_holds_its_fin` is expected to fail.

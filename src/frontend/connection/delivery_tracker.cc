@@ -30,6 +30,9 @@ constexpr uint64_t kMaxReportAgeUnderPressureNs = ToNs(1ms);
 // A connection that keeps pipelining renews its `open_time` before that counts as a silence.
 constexpr uint64_t kMinSilenceNs = ToNs(replication::kMinClientTimeout);
 constexpr uint64_t kOpenCheckIntervalNs = ToNs(20ms);
+// After a link outage, a FIN that was queued behind unacknowledged input arrives within this time.
+constexpr uint64_t kOutageDelayNs = ToNs(250ms);
+constexpr size_t kLongInputBytes = 32 * kKiB;  // Half of the kernel's initial receive window.
 constexpr size_t kMinFinalReportCount = 256;
 // Connection IDs of other processes have another random base.
 constexpr uint64_t kMaxClientId = uint64_t{1} << 40;
@@ -112,7 +115,7 @@ void DeliveryTracker::RecordClose(Connection& connection) {
   // Only a connection that ends after all of its replies lingers.
   const bool is_delivered =
       (writer.linger_start_time != 0 && writer.report.liveness != ClientLiveness::kLost &&
-       !connection.IsInterrupted() &&
+       !connection.IsInterrupted() && writer.report.consumed_sequence >= writer.outage_sequence &&
        writer.report.acknowledged_sequence >= writer.last_sequence) ||
       SLOTKV_PLANTED_BUG("forget_lost_connection");
   writer.report.liveness = is_delivered ? ClientLiveness::kClosed : ClientLiveness::kLost;
@@ -245,6 +248,12 @@ void DeliveryTracker::UpdateReport(Writer& writer) const {
   report.report_time = GetTimeNs();
   const io::DeliveryState state = UpdateOpenTime(writer);
   report.pending_bytes = state.pending_bytes;
+  report.has_long_input =
+      writer.connection->GetClient().pipeline_bytes + state.unread_bytes >= kLongInputBytes ? 1 : 0;
+  if (state.has_timed_out) {
+    writer.outage_sequence = writer.last_sequence;
+    writer.outage_time = report.report_time;
+  }
   const protocol::WriteOrigin* const unanswered = connection.FindUnansweredWrite();
   const uint64_t answered_sequence = unanswered == nullptr
                                          ? std::max(writer.last_sequence, report.report_time)
@@ -264,6 +273,7 @@ void DeliveryTracker::UpdateReport(Writer& writer) const {
       report.acknowledged_sequence >= writer.last_sequence) {
     writer.pipelines.RecordIdleClient();
   }
+  if (writer.outage_time != 0 && report.report_time < writer.outage_time + kOutageDelayNs) return;
   if (state.pending_bytes == 0 || state.acknowledged_bytes >= writer.sent_offset) {
     report.acknowledged_sequence =
         state.pending_bytes == 0 ? answered_sequence : writer.sent_sequence;
@@ -271,7 +281,11 @@ void DeliveryTracker::UpdateReport(Writer& writer) const {
     writer.sent_offset = state.acknowledged_bytes + state.pending_bytes;
   }
   // A closed socket acknowledges no reply, so the client was there when that command started.
-  if (report.acknowledged_sequence < writer.probe_sequence) return;
+  // A proxy does, also after the FIN of a client that has timed out.
+  if (report.acknowledged_sequence < writer.probe_sequence ||
+      (state.has_hung_up && connection.IsInterrupted())) {
+    return;
+  }
   uint64_t alive_time = std::exchange(writer.probe_sequence, writer.last_sequence);
   if (report.acknowledged_sequence >= writer.last_sequence) alive_time = writer.last_sequence;
   if (state.pending_bytes == 0 && connection.HasAnsweredAllInput()) {

@@ -71,6 +71,10 @@ class DeliveryTracker final : public replication::DeliveryReporter {
     uint64_t checkpoint_time = 0;
     uint64_t prompt_end_time = 0;  // See io::Stream::SetPromptAcknowledgement().
     uint64_t linger_start_time = 0;
+    // The last write before a link outage. Its client may have given up meanwhile, and a proxy
+    // then takes the late replies and closes cleanly.
+    uint64_t outage_sequence = 0;
+    uint64_t outage_time = 0;             // When it was last seen.
     std::vector<LoopIndex> former_cores;  // Each knows where the connection went from there.
     // Output beyond `mark_offset` is from after `mark_time`.
     uint64_t mark_offset = 0;

@@ -30,9 +30,11 @@ struct DeliveryState {
   Duration segment_idle_time{};  // The same for any segment, such as a FIN.
   // The peer's socket was still open this long ago. It then accepted new output, or the connection.
   std::optional<Duration> open_age;
+  uint64_t unread_bytes = 0;  // In the kernel. A lower bound.
   bool has_unread_input = false;
   bool has_hung_up = false;  // The peer has closed its side. Unread input may remain.
   bool has_failed = false;
+  bool has_timed_out = false;  // Output awaits a retransmission, although the peer has room for it.
 };
 
 // A handler may destroy its stream in OnReceive(), OnOutputDrained() and OnClose().

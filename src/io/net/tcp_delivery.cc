@@ -6,6 +6,8 @@
 #include <netinet/in.h>
 #include <sys/ioctl.h>
 
+#include <algorithm>
+
 namespace slotkv::io {
 namespace {
 
@@ -39,15 +41,23 @@ DeliveryState QueryTcpDelivery(int descriptor) {
       getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size) != 0) {
     return {.pending_bytes = 1, .has_failed = true};
   }
+  // A segment that this host drops stays unsent, and its attempts count as probes of the window.
+  // Each still advances `tcpi_last_data_sent`.
+  const bool has_sendable_output =
+      pending_bytes > 0 &&
+      info.tcpi_snd_wnd >= std::min<uint32_t>(pending_bytes, info.tcpi_snd_mss);
   return {.acknowledged_bytes = info.tcpi_bytes_acked,
           .pending_bytes = static_cast<uint64_t>(pending_bytes),
           .input_idle_time = std::chrono::milliseconds(info.tcpi_last_data_recv),
           .segment_idle_time = std::chrono::milliseconds(info.tcpi_last_ack_recv),
-          .open_age = GetOpenAge(info),
+          .open_age = has_sendable_output ? std::nullopt : GetOpenAge(info),
+          .unread_bytes = static_cast<uint64_t>(unread_bytes),
           .has_unread_input = unread_bytes > 0,
           .has_hung_up = info.tcpi_state != kEstablished && info.tcpi_state != kFinWait1 &&
                          info.tcpi_state != kFinWait2,
-          .has_failed = info.tcpi_state == kClose};
+          .has_failed = info.tcpi_state == kClose,
+          .has_timed_out = has_sendable_output &&
+                           (info.tcpi_unacked > 0 ? info.tcpi_retransmits : info.tcpi_backoff) > 0};
 }
 
 }  // namespace slotkv::io

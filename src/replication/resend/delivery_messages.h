@@ -57,10 +57,12 @@ struct DeliveryReport {
   uint64_t open_time = 0;  // The client's socket has accepted output from this time or later.
   uint64_t pipeline_sequence = 0;  // Of the first write of the last pipeline that has one.
   // An `open_time` after which the connection has stayed open for kMinClientTimeout. A proxy
-  // accepts output for a client that has left, and aborts the connection once it has passed that
-  // on.
+  // accepts output for a client that has left, and passes on its FIN or reset only later.
   uint64_t confirmed_open_time = 0;
   uint64_t pending_bytes = 0;  // The output that the client's host has not acknowledged.
+  // Not zero if the input may have filled the receive window. A proxy can then hold the client's
+  // FIN for any time, and still acknowledge output.
+  uint64_t has_long_input = 0;
 };
 
 // A pipeline that a connection may have in progress.

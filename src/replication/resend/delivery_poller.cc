@@ -197,6 +197,7 @@ void DeliveryPoller::ApplyReports(const DeliveryMessage& message, ByteReader rep
     connection.alive_time = report.alive_time;
     connection.open_time = report.open_time;
     connection.confirmed_open_time = report.confirmed_open_time;
+    connection.has_long_input = report.has_long_input != 0;
   }
 }
 

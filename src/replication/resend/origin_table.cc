@@ -490,9 +490,10 @@ void OriginTable::AddSummary(WriteOrigin origin, Instant now) {
 
 void OriginTable::ApplyReport(OriginConnection& connection, const DeliveryReport& report) {
   connection.unanswered_query_time = Instant::max();
-  // A reply that the cluster has yet to send is not lost, however long it takes.
+  // A reply that the cluster has yet to send is not lost, however long it takes. But writes await a
+  // connection that has hung up in any order, so only the timeout ends a cycle of such waits.
   if (report.acknowledged_sequence > connection.acknowledged_sequence ||
-      report.pending_bytes == 0) {
+      (report.pending_bytes == 0 && report.liveness == ClientLiveness::kOpen)) {
     connection.wait_start_time = Instant::max();
   }
   connection.acknowledged_sequence =

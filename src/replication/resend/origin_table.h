@@ -70,6 +70,7 @@ struct OriginConnection {
   uint64_t alive_time = 0;
   uint64_t open_time = 0;
   uint64_t confirmed_open_time = 0;
+  bool has_long_input = false;
   // When the first query with `is_awaited` was sent since a report last showed that the client's
   // host had acknowledged another reply, or all output.
   Instant wait_start_time = Instant::max();

@@ -55,7 +55,7 @@ Evidence CheckForResend(const ArrivedWrite& write, const OriginTable::Match& mat
                      GetMinLocalTime(write.connection, write.origin.sequence);
   };
   // A client closes its socket before it resends.
-  if (other.liveness == ClientLiveness::kOpen &&
+  if (other.liveness == ClientLiveness::kOpen && !other.has_long_input &&
       GetMinLocalTime(other, other.confirmed_open_time) > write.arrival_time) {
     return Evidence::kDistinct;
   }
@@ -74,9 +74,9 @@ Evidence CheckForLateAttempt(const ArrivedWrite& write, Instant other_time, Inst
   if (connection.query_time < write.arrival_time) return Evidence::kIncomplete;
   const Instant max_resend_time = std::max(other_time, gap_end_time);
   const Instant alive_time = GetMaxLocalTime(connection, connection.alive_time);
+  const Instant arrival_time = std::min(write.arrival_time, protection_time);
   const auto is_recent = [&](Instant time) {
-    return time >= std::max(std::min(write.arrival_time, protection_time) - kMinClientTimeout,
-                            protection_time - kMaxTransitTime);
+    return time >= std::max(arrival_time - kMinClientTimeout, protection_time - kMaxTransitTime);
   };
   // A client closes its socket before it resends.
   const auto excludes_resend = [&](uint64_t open_time) {
@@ -98,11 +98,10 @@ Evidence CheckForLateAttempt(const ArrivedWrite& write, Instant other_time, Inst
     if (write.origin.silence == 0 || was_open) return Evidence::kDistinct;
     return connection.HasEnded() ? Evidence::kInDoubt : probe_evidence;
   }
-  // The node has probably stopped reading, so a proxy may hold the client's FIN behind its input.
-  if (was_open && other_time > GetMinLocalTime(connection, write.origin.sequence) &&
-      write.arrival_time - kMaxTransitTime > GetMaxLocalTime(connection, write.origin.sequence) &&
-      !excludes_resend(connection.confirmed_open_time)) {
-    return Evidence::kIncomplete;
+  if (other_time > GetMinLocalTime(connection, write.origin.sequence) &&
+      arrival_time - kMaxTransitTime > GetMaxLocalTime(connection, write.origin.sequence)) {
+    if (connection.has_long_input) return Evidence::kInDoubt;
+    if (was_open && !excludes_resend(connection.confirmed_open_time)) return Evidence::kIncomplete;
   }
   return probe_evidence;
 }

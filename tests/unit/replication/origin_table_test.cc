@@ -292,8 +292,21 @@ TEST(ResendRulesTest, DelayedWriteRunsOnceItsConnectionHasOutlastedAProbe) {
   EXPECT_EQ(check_write(), kIncomplete);
   connection.confirmed_open_time = connection.open_time;
   EXPECT_EQ(check_write(), kDistinct);
+  connection.has_long_input = true;
+  EXPECT_EQ(check_write(), kInDoubt);
+  connection.has_long_input = false;
   connection.liveness = kLost;
   EXPECT_EQ(check_write(), kInDoubt);
+}
+
+TEST(ResendRulesTest, ProbeStaysValidWhileTheResendsAwaitItsWrite) {
+  const uint64_t start_ns = kStartTime.time_since_epoch().count();
+  const Instant now = kStartTime + 4s;
+  const WriteOrigin origin = MakeWrite(1, 1, start_ns);
+  const OriginConnection connection{.query_time = now, .open_time = start_ns};
+  const ArrivedWrite retry{origin, connection, now};
+  EXPECT_EQ(CheckForLateAttempt(retry, now, Instant::min(), now), kUnprobed);
+  EXPECT_EQ(CheckForLateAttempt(retry, now, Instant::min(), kStartTime), kDistinct);
 }
 
 TEST(ResendRulesTest, WriteIsNoResendOfAConnectionThatWasOpenAfterItsArrival) {
@@ -312,6 +325,9 @@ TEST(ResendRulesTest, WriteIsNoResendOfAConnectionThatWasOpenAfterItsArrival) {
   EXPECT_EQ(check_write(), kIncomplete);
   other.confirmed_open_time = other.open_time;
   EXPECT_EQ(check_write(), kDistinct);
+  other.has_long_input = true;
+  EXPECT_EQ(check_write(), kIncomplete);
+  other.has_long_input = false;
   other.liveness = kHungUp;
   EXPECT_EQ(check_write(), kIncomplete);
 }
@@ -324,6 +340,9 @@ TEST_F(OriginTableTest, WaitForAReplyCountsOnlyWhileOutputIsUnacknowledged) {
   EXPECT_EQ(connection.wait_start_time, kStartTime);
   ApplyReport({.connection_id = 1, .pending_bytes = 0});
   EXPECT_EQ(connection.wait_start_time, Instant::max());
+  connection.wait_start_time = kStartTime;
+  ApplyReport({.connection_id = 1, .liveness = kHungUp, .pending_bytes = 0});
+  EXPECT_EQ(connection.wait_start_time, kStartTime);
 }
 
 }  // namespace
