@@ -24,17 +24,20 @@ older build held. So the filter of forgotten writes had nothing to do with it.
 **Cause.** The node had already sent its replies when the client gave up, so no operation was left to notice the FIN. When the link healed, HAProxy took the replies and
 closed cleanly. That settled the writes, and the resend ran, often the one that had been waiting for exactly this acknowledgement.
 
-**Fix.** A report notes a retransmission timeout while the peer's window is open. The connection then counts as lost at its end, unless its client has gone on for a
+**Fix.** A report notes two retransmission timeouts in a row while the peer's window is open. The connection then counts as lost at its end, unless its client has gone on for a
 second. Acknowledgements count only 250 ms after the outage, by when the FIN has followed them.
 
 **Two failed versions.** The history still revived 157 keys, and then 28. Its firewall drops the replies on the node's own host. The kernel then counts the attempts as
 probes of the window, and each advances the time of the last output. That time had also counted as proof that the client was connected, with which the
 [shortened wait](slowness-refuses-equal-writes.md) ended. With both corrected, the history held.
 
+With a threshold of one timeout, `test_only_the_resend_is_refused[True]` got a false refusal once, while nine clusters started on two processors. It did not recur in 30 runs, so
+the cause is unconfirmed. A spurious timeout would explain it, hence the threshold of two.
+
 **Rejected.** The gap between the last input and the FIN: a proxy sends its FIN only after its own retransmissions. A count of all retransmissions: loss probes
 occur without any fault.
 
-**Cost.** A client that waits out an outage and then closes gets one `UNKNOWNOUTCOME` for an equal write. The outage must last about 0.5 s, and a replica must be able to ask
+**Cost.** A client that waits out an outage and then closes gets one `UNKNOWNOUTCOME` for an equal write. The outage must last about 1 s, and a replica must be able to ask
 the node meanwhile, as the node's own replica can.
 
 **Tests.** `test_resend_is_refused_if_a_proxy_reads_the_reply_after_an_outage` and `test_reply_that_its_host_drops_does_not_prove_a_connection_open`.

@@ -17,6 +17,9 @@ enum TcpState : uint8_t { kEstablished = 1, kFinWait1 = 4, kFinWait2 = 5, kClose
 // The kernel's timestamps advance at least this often.
 constexpr Duration kMaxJiffy = std::chrono::milliseconds(10);
 
+// One timeout can also occur if the peer's thread is preempted while it holds its socket's lock.
+constexpr uint8_t kMinTimeoutCount = 2;
+
 std::optional<Duration> GetOpenAge(const tcp_info& info) {
   if (info.tcpi_unacked > 0) return std::nullopt;  // Output that awaits a window does not count.
   // A closed socket resets the connection for new bytes, but still acknowledges repeated ones.
@@ -57,7 +60,8 @@ DeliveryState QueryTcpDelivery(int descriptor) {
                          info.tcpi_state != kFinWait2,
           .has_failed = info.tcpi_state == kClose,
           .has_timed_out = has_sendable_output &&
-                           (info.tcpi_unacked > 0 ? info.tcpi_retransmits : info.tcpi_backoff) > 0};
+                           (info.tcpi_unacked > 0 ? info.tcpi_retransmits : info.tcpi_backoff) >=
+                               kMinTimeoutCount};
 }
 
 }  // namespace slotkv::io
