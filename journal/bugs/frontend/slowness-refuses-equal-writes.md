@@ -33,7 +33,8 @@ beside 4. Without the yield, the test of 900 connections failed 8 of 16 runs: it
 | 900 connections | 0 | 6 of 15 | 0 of 15 |
 | 900 connections | 4 | 6 of 6 | 0 of 6 |
 | `[60-300-1-2]` | 10 to 12 | 2 of 3 | 0 of 12 |
-| The whole file | 1 | 8 of 9 | 5 of 21 |
+| The whole file, first version of the fix | 1 | 8 of 9 | 5 of 21 |
+| The whole file, after the two regressions | 1 | | 0 of 24 |
 
 Those five failures came within three minutes in which the machine's disk stalled: their nodes logged that, and suspended their heartbeats. None was a refusal by the guard.
 
