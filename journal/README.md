@@ -302,6 +302,7 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [A seed name was tried only at its first address](bugs/client/seed-name-one-address.md)
 - [Gets with a short timeout never used leaderless reads](bugs/client/short-timeouts-never-bypass.md)
 - [A silent node slowed the gets for healthy nodes](bugs/client/silent-node-slows-other-gets.md)
+- [Open: a blocked client port delays calls by 4 s, where the manual named 1.5 s](bugs/client/silent-port-delays-the-tunnel.md)
 - [Ctrl-C took up to 10 s](bugs/client/slow-keyboard-interrupt.md)
 - [A large write never completed on a slow link](bugs/client/slow-link-never-completes.md)
 - [A client never connected if a host lookup took over 2 s](bugs/client/slow-lookup-never-connects.md)
@@ -326,6 +327,7 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [Keys expired early after a pause during an upgrade (open)](bugs/clocks/expiry-during-an-upgrade.md)
 - [The first sample after a pause verified a wrong clock](bugs/clocks/first-sample-verifies-wrong-clock.md)
 - [A follower's PTTL was low by a round trip](bugs/clocks/follower-ttl-is-low.md)
+- [A former follower vouched for a stale get](bugs/clocks/former-voter-is-a-witness.md)
 - [A leader replaced two paused followers, which then answered a get](bugs/clocks/leader-replaces-paused-followers.md)
 - [Open: what stopped and wrong clocks still break](bugs/clocks/limits-of-clocks.md)
 - [The reboot of one replica delayed expiry by its downtime](bugs/clocks/one-reboot-delays-expiry.md)
@@ -335,8 +337,10 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [An expiring put made its slot lose a pause of the leader](bugs/clocks/put-hides-a-pause-of-its-leader.md)
 - [`TTL`, scans and followers missed a pause of the leader](bugs/clocks/reads-miss-a-pause.md)
 - [One rebooted leader delayed expiry](bugs/clocks/rebooted-leader-delays-expiry.md)
+- [Successive pauses of different nodes made keys late](bugs/clocks/reconfiguration-hides-a-pause.md)
 - [One request's timestamp made other clients' writes fail](bugs/clocks/request-timestamp-poisons-partition.md)
 - [A client's request timestamps could stay wrong](bugs/clocks/request-timestamps-drift.md)
+- [A resumed node answered `CLUSTER SLOTS` with `CLUSTERDOWN`](bugs/clocks/resumed-node-finds-no-primary.md)
 - [A scan did not advance among many expired keys](bugs/clocks/scan-stalls-on-expired-keys.md)
 - [The expiry sweeper appended to slots without a quorum](bugs/clocks/sweeper-appends-without-a-quorum.md)
 - [During an upgrade, a node that awaited clock votes trusted its wrong clock](bugs/clocks/upgrade-trusts-clock-that-awaits-votes.md)
@@ -364,6 +368,7 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [Voters that were cut off or paused kept writing after `force-recover`](bugs/control/force-recover-beside-running-voters.md)
 - [`force-recover` emptied slots silently, and ignored intact replicas](bugs/control/force-recover-empties-slots.md)
 - [`force-recover` refused although two nodes were up](bugs/control/force-recover-ignores-draining-node.md)
+- [Open: `force-recover` refuses once the last two voters are lost](bugs/control/force-recover-needs-a-running-voter.md)
 - [The cluster stalled again after a forced recovery](bugs/control/forced-quorum-regains-dead-nodes.md)
 - [A forced restore rolled back the maps of running nodes](bugs/control/forced-restore-skips-running-nodes.md)
 - [Two voters could not commit over a link that dropped large packets](bugs/control/large-packet-loss-stops-two-voters.md)
@@ -464,6 +469,8 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [Start-up pages took the smallest node's margin](bugs/frontend/start-up-pages-take-the-smallest-nodes-margin.md)
 - [A node closed clients that read steadily](bugs/frontend/steady-reader-is-closed.md)
 - [A stock client's resend applies a write twice](bugs/frontend/stock-clients-resend-applied-writes.md)
+- [A stopping node never sent its refusals to redis-py](bugs/frontend/stopping-node-withholds-its-refusals.md)
+- [Table lookups were throttled like low-priority writes](bugs/frontend/table-lookups-run-as-low-priority.md)
 - [One slot's timeout ended the retries of a healthy slot](bugs/frontend/timeout-ends-retries-of-other-leaders.md)
 - [After `QUIT` over TLS, the next equal write was refused](bugs/frontend/tls-alert-causes-a-reset.md)
 - [A node's topology contradicted its own redirect](bugs/frontend/topology-contradicts-a-redirect.md)
@@ -548,8 +555,9 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [The repair of corrupt footers took over a minute on a partition that was 78% full](bugs/storage/footer-repair-drops-one-slot-at-a-time.md)
 - [An empty node could not replace a full one with equal settings](bugs/storage/full-node-cannot-be-replaced.md)
 - [One large write on a nearly full disk blocked the deletes that would have made room](bugs/storage/large-entries-on-a-full-disk.md)
+- [Open: a large `MSET` times out on overloaded nodes with full disks](bugs/storage/large-mset-on-full-nodes.md)
 - [A maximal MSET timed out while the cache handed memory to the index](bugs/storage/large-mset-waits-for-the-cache.md)
-- [A node with a full index does not start after `disk` is raised past 64 GiB per partition](bugs/storage/larger-disk-overflows-index.md)
+- [A node with a full index did not start after `disk` was raised past 64 GiB per partition](bugs/storage/larger-disk-overflows-index.md)
 - [Damage that no scrub looked at discarded the partition at the next restart](bugs/storage/latent-damage-in-the-replay-window.md)
 - [Commit marks used up the last space of a full partition](bugs/storage/marks-exhaust-the-log.md)
 - [Recovery overwrote a partition file that it could not explain](bugs/storage/recovery-overwrites-an-unknown-file.md)
@@ -668,6 +676,7 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [Planted bugs that few seeds catch](bugs/tooling/rarely-caught-planted-bugs.md)
 - [The runbook's restart of a full cluster waited for its last node](bugs/tooling/restart-awaits-a-suspended-node.md)
 - [A saved server option overrode a later flag](bugs/tooling/saved-option-overrides-flag.md)
+- [The scripted nodes of a client test disagreed on their routes](bugs/tooling/scripted-nodes-disagreed-on-their-routes.md)
 - [A failed start made its settings permanent](bugs/tooling/settings-that-a-failed-start-made-permanent.md)
 - [The slow log's test raced with the first lease](bugs/tooling/slow-log-test-raced-with-first-lease.md)
 - [The operator's tools reported health that they did not know of](bugs/tooling/tools-report-false-health.md)
