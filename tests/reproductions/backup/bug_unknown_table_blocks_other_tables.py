@@ -53,7 +53,10 @@ def check_other_table():
         client.get_rows([(kept_table, ids), (lost_table, ids)], timeout=3)
     except slotkv.RequestError as error:
         log_message(repr(error))
-        failed_count = int((error.statuses[:ROW_COUNT] != slotkv.Status.OK).sum())
+        statuses = error.statuses[:ROW_COUNT]
+        if not numpy.isin(statuses, [slotkv.Status.OK, slotkv.Status.TIMEOUT]).all():
+            raise
+        failed_count = int((statuses == slotkv.Status.TIMEOUT).sum())
         return f"{failed_count} of the kept table's {ROW_COUNT} rows fail" if failed_count else None
     raise RuntimeError("the lookup in the lost table has succeeded")
 

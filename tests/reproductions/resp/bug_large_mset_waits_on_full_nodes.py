@@ -41,6 +41,8 @@ def check_latency():
             max_latency = max(max_latency, latency)
             if reply.startswith("DISKFULL"):
                 connection.execute_command("DEL", *keys)
+            elif reply != "OK":
+                raise RuntimeError(f"an MSET got the unexpected reply {reply!r}")
         return True, f"the slowest MSET took {max_latency:.1f} s"
 
 
