@@ -7,4 +7,4 @@
 **Probable cause.** Each entry is a twentieth of a disk, so the nodes become full and get room again at different times. The logs show them being suspended for `disk_full` and resumed every few seconds, with about ten map versions per second.
 Each change reconfigures all slots, and the command waits for its own on the saturated processor. That was read from the logs, and not traced. No fix was tried.
 
-**Test.** `bug_large_mset_waits_on_full_nodes` is expected to fail, depending on timing.
+**Test.** `bug_large_mset_waits_on_full_nodes` is expected to fail, depending on timing. Once, on a machine with a load of 150, its connection was closed while it sent a command. The logs were lost, and two further runs did not repeat it.

@@ -83,3 +83,20 @@ An independent model reviewer read each change, and ran nothing.
 | `ContributorsInABackupOfAnEarlierFenceDoNotCount` | It expects one more refusal first. | As strict. The product now trusts a backup that is [restored during the command](../../bugs/control/etcd-timeouts-block-a-restore.md). |
 
 The reviewer also confirmed the two restorations above, of 100 and 150 ms. It found that the guarantees now allow a slot to stop after the loss of both followers. That weakens a promise of availability for a right answer, and is a known issue whose test expects the behavior.
+
+## Changed with the last fixes
+
+Another independent model reviewer read every change of an existing test from 5add92b8 to f7ea6a65, and ran nothing. It confirmed that the paused leader's test is again what it was.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `NumbersTheRacksThatHaveAName` | Deleted with its field | Weaker, since no other test rejected trailing bytes after the followers. Repaired. |
+| Two expected failures of late expiry, and the scripts of the large `MSET` and the stale handle | They accepted unrelated errors. | Repaired. The `MSET` still counts an immediate `UNAVAILABLE` as its bug. |
+| `OnlyADelayedWriteCanHaveBeenOvertaken` | It expects a probe instead of a refusal. | Deliberate. That change [revived keys](../../bugs/frontend/slowness-refuses-equal-writes.md) behind a proxy, and only a unit test covers the repair. |
+| `test_condition_behind_unread_replies_is_refused_if_its_key_expires` | `NX` on an absent key succeeds, and `XX` on an expiring one is refused. | Deliberate |
+| Four cases of `ClockVerifierTest`, and `PauseAfterArrivalTest` | Each key needs its own witness, and a stopped wall clock counts. | Deliberate, and safer |
+| `test_freeze_ends_if_a_node_fails_after_etcd`, `FollowerReadWithoutAClockAwaitsALaterRenewal`, `OtherRespClientsNeedNotAwaitThePipeline` | Their set-up had a race. | As strict |
+| `bug_larger_disk_overflows_index` | An integration test lowers `memory` instead of filling the index. | As strict on the cause |
+| `ClientFanoutTest`, the scan of moved slots, and the handle of a discarded history | More assertions and variants | Stricter |
+
+The new `test_time_to_live_counts_a_pause_of_two_of_three_replicas` allows 5 s of lateness after a pause of 6 s; only `PeerClocksTest` has the exact value. A script that depends on timing is skipped after any exception, so a crashed node would not fail it.

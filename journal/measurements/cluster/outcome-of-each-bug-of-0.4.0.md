@@ -26,7 +26,7 @@ A model compiled 129 rows of bugs in 0.4.0: 45 that independent model testers ha
 | A backup restores other contents than the cluster had | [Fixed](../../bugs/backups/dump-includes-unfinished-import.md) |
 | Ctrl-C does not stop `slotkv.restore()` | [Fixed](../../bugs/tables/restore-ignores-interrupt.md) |
 | The Parquet and safetensors readers import wrong rows | [Fixed](../../bugs/tables/reader-mixes-rewritten-file.md) |
-| Table IDs are reused, and a foreign catalog is adopted | [Narrowed](../../bugs/backups/cold-copy-reuses-table-ids.md) to a chance of one in a million per table after a cold copy |
+| Table IDs are reused, and a foreign catalog is adopted | [Narrowed](../../bugs/backups/cold-copy-reuses-table-ids.md) to raw row keys and running dumps after a cold copy, with a chance of one in a million per table |
 
 ### Wrong answers
 
@@ -41,7 +41,7 @@ A model compiled 129 rows of bugs in 0.4.0: 45 that independent model testers ha
 | A get is stale after two successive pauses | [Narrowed](../../bugs/clocks/earlier-witness-pause-hides-joint-pause.md) to pauses within 0.1 s |
 | An expired key is returned after one reboot | [Fixed](../../bugs/clocks/one-reboot-delays-expiry.md) |
 | A raw put changes a replaced version; a listing has two live tables of one name | [Fixed](../../bugs/tables/raw-row-key-bypasses-catalog.md) |
-| With redirects, a `DEL` overtakes a `SET`, and a scan misses keys | The [scan](../../bugs/frontend/scan-of-leaders-misses-a-moved-slot.md) is narrowed to a restart of the old leader. The [order](../../bugs/frontend/redirect-reorders-asynchronous-writes.md) was tried twice. |
+| With redirects, a `DEL` overtakes a `SET`, and a scan misses keys | The [scan](../../bugs/frontend/scan-of-leaders-misses-a-moved-slot.md) is narrowed to a move of over an hour before. The [order](../../bugs/frontend/redirect-reorders-asynchronous-writes.md) was tried twice. |
 
 ### Crashes and security
 
@@ -61,7 +61,7 @@ A model compiled 129 rows of bugs in 0.4.0: 45 that independent model testers ha
 | The documented upgrade leaves the cluster unusable | [Fixed](../../bugs/backups/full-stop-fills-last-nodes.md) |
 | Stock Redis cluster clients never fail over | [Narrowed](../../bugs/frontend/redis-py-cannot-leave-its-primary.md). Open: [new addresses of all nodes](../../bugs/frontend/clients-know-only-replaced-addresses.md). |
 | The resend guard refuses new writes | Narrowed. Tried: [a load balancer's idle reset](../../bugs/frontend/idle-reset-looks-like-a-lost-reply.md). |
-| RESP commands for healthy slots starve or fail | [Narrowed](../../bugs/frontend/large-values-fence-a-shared-link.md) to equal writes under overload |
+| RESP commands for healthy slots starve or fail | [Narrowed](../../bugs/frontend/large-values-fence-a-shared-link.md) to [some equal writes](../../bugs/frontend/slowness-refuses-equal-writes.md) under overload |
 | A publication freezes its table, or aborts on a healthy cluster | [Narrowed](../../bugs/tables/etcd-outage-freezes-table.md) to a node that fails within 6 s of etcd |
 | The catalog cannot be changed or recovered, while `status` says healthy | [Fixed](../../bugs/tables/status-omits-the-catalog.md) |
 | Catalog work blocks that of other tables | [Fixed](../../bugs/tables/limited-drops-block-others.md) |
@@ -70,7 +70,7 @@ A model compiled 129 rows of bugs in 0.4.0: 45 that independent model testers ha
 | Dumps never finish, rebuilds crawl, and a move holds updates | [Narrowed](../../bugs/backups/dump-under-load.md) to slow dumps on saturated processors |
 | The wrong node loses its votes, or a slow one keeps them | [Narrowed](../../bugs/control/noisy-hosts-are-suspended-in-turn.md) |
 | No slot fails over, although two replicas run | [Narrowed](../../bugs/control/large-rack-takes-the-quorum.md). The rest is [impossible](../../decisions/control/map-confirmation.md). |
-| A node with a full index cannot be rebuilt, or does not start | The [rebuild](../../bugs/storage/full-node-cannot-be-replaced.md) is fixed. Open: [a larger disk](../../bugs/storage/larger-disk-overflows-index.md). |
+| A node with a full index cannot be rebuilt, or does not start | The [rebuild](../../bugs/storage/full-node-cannot-be-replaced.md) is fixed. With [a larger disk](../../bugs/storage/larger-disk-overflows-index.md), it starts with its former size. |
 
 ### Other promises
 
@@ -89,11 +89,11 @@ A model compiled 129 rows of bugs in 0.4.0: 45 that independent model testers ha
 
 | Bug | Outcome |
 |---|---|
-| A resent RESP write applies twice, in the excused cases | Another address is fixed, and [a resend from the middle](../../bugs/frontend/resend-from-an-untracked-start.md) is narrowed. The rest is [impossible](../../bugs/frontend/resends-that-look-new.md). |
+| A resent RESP write applies twice, in the excused cases | Another address is fixed, and [a resend from the middle](../../bugs/frontend/resend-from-an-untracked-start.md) is narrowed, and a further attempt failed. Not reached: [a long, late pipeline behind a proxy](../../bugs/frontend/proxy-hides-a-client-timeout.md). The rest is [impossible](../../bugs/frontend/resends-that-look-new.md). |
 | The node closes a probed connection | [Fixed](../../bugs/frontend/native-write-closes-a-probed-connection.md) |
 | RESP commands of one key run out of order | [Tried](../../bugs/frontend/ioredis-reorders-after-a-crash.md). It happens on Valkey too. |
 | With redirects, a later command runs first, and a scan misses a slot | As above |
-| A get is stale after a joint pause | [Narrowed](../../bugs/clocks/leader-replaces-paused-followers.md) |
+| A get is stale after a joint pause | [Narrowed](../../bugs/clocks/former-voter-is-a-witness.md) |
 | A get is stale in `lease` mode with stopped clocks, or with unequal rates | [Impossible](../../bugs/clocks/limits-of-clocks.md). The rates are an assumption. |
 | Slots roll back when etcd and old disks lose a map | [Narrowed](../../bugs/control/shrunk-quorum-set-rolls-back.md). The rest is an assumption. |
 | An import that pauses before its first request overwrites newer rows | [Impossible](../../bugs/tables/import-repetitions-that-remain.md), and a valid order of two overlapping imports |
@@ -127,7 +127,7 @@ A model compiled 129 rows of bugs in 0.4.0: 45 that independent model testers ha
 | No failover after half of the nodes fail | Narrowed, as above |
 | Slots wait for the node that failed last | [Impossible](../../decisions/control/map-confirmation.md) |
 | A new cluster waits for a dead node | [Narrowed](../../bugs/control/new-cluster-awaits-dead-node.md) |
-| One corrupt record stops the last replica's slot | Not reached |
+| One corrupt record stops the last replica's slot | Not reached; an [earlier prototype](../../decisions/replication/corrupt-last-replica.md) failed |
 | A change of voters stops a slot without etcd | Not reached |
 | A slot has no room in a forced recovery | Not reached |
 | A link passes only small packets | Not reached |
@@ -158,7 +158,7 @@ A model compiled 129 rows of bugs in 0.4.0: 45 that independent model testers ha
 | A slow disk stalls a slot for 4 s | Not reached; never reproduced |
 | A stalling leader stretches timeouts | [Fixed](../../bugs/control/stopped-clock-hides-stalls.md): it is suspended |
 | An empty node cannot replace a full, upgraded one | [Narrowed](../../bugs/storage/full-node-cannot-be-replaced.md) |
-| An `MSET` of 30,000 keys takes over 10 s | Not reached |
+| An `MSET` of 30,000 keys takes over 10 s | Not reached; [reproduced](../../bugs/storage/large-mset-on-full-nodes.md) |
 | A cold restart of 200 nodes on one machine is slow | Not reached |
 | One second of a soak had a p99 of 68 s | Not reached; never reproduced |
 | Lookups take seconds when the remaining disks have no headroom | Not reached; a documented limit of capacity |
@@ -191,7 +191,7 @@ A model compiled 129 rows of bugs in 0.4.0: 45 that independent model testers ha
 | The test of a drain on nearly full nodes failed once | Not seen again |
 | No soak passed, and the history of 200 nodes was not checked | [A soak](soak-of-an-hour.md) and [that history](where-the-time-goes.md) pass. |
 | The soak abandoned slow dumps | [Fixed](audit-of-weakened-tests.md) |
-| The test of equal writes fails on a shared processor | Not reached; it fails in about a third of the runs on overloaded processors |
+| The test of equal writes fails on a shared processor | [Fixed](../../bugs/frontend/slowness-refuses-equal-writes.md), after it had failed CI |
 | Few seeds catch three planted bugs | [Fixed](../../bugs/tooling/rarely-caught-planted-bugs.md) by directed tests |
 | The recorder allowed late expiry, and the simulated client redirects | [Fixed](audit-of-weakened-tests.md) |
 | The harness lost a connection before `AUTH` at a load of 400 | Not seen again |
