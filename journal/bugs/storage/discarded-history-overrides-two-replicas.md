@@ -39,7 +39,9 @@
 
 **Another independent model tester** returned a node's whole directory, whose map had the higher version. The node took etcd for rolled back, and merged its map over the running one. The plain `restore-metadata` that every node then asked for replaced 100 of 100 acknowledged values, or left the slots down. I had seen that report in the first runs, and had taken it for a safe outcome.
 
-A higher confirmed version had counted as a descendant. The map now lists the last 64 ranges of versions that restarts have skipped. If the confirmed history of one map has skipped a confirmed map of the other, both forks took effect, which no rollback of etcd causes. The node then neither merges nor adopts the map, and exits (`test_directory_of_a_discarded_history_does_not_pass_for_a_rollback_of_etcd`, `VersionGapsTest`). The list adds up to about 500 bytes to every map and delta. It does not reach a fork after which the higher history has 64 more restarts above the other's version, or a restore of the metadata.
+A higher confirmed version had counted as a descendant. The map now lists the last 64 ranges of versions that restarts have skipped. If the confirmed history of one map has skipped a confirmed map of the other, both forks took effect, which no rollback of etcd causes. The node then neither merges nor adopts the map, and exits (`test_directory_of_a_discarded_history_does_not_pass_for_a_rollback_of_etcd`, `VersionGapsTest`). The list adds up to about 500 bytes to every map and delta. It does not reach a fork after which the higher history has 64 more restarts above the other's version.
+
+**That fix has a gap,** which an independent model tester found. If the discarded history has had one plain `restore-metadata`, its directory still replaces 100 of 100 acknowledged values. The comparison exempts every version below the last forced map, and every restore is listed as one (`bug_discarded_restore_replaces_history.py`).
 
 **What remains.** Epochs are only numbers. If the random gaps give the file exactly the epochs of this history, it passes: a chance of about one in a million for each epoch that the map names. A list of over 64 ranges joins the closest ones, and then accepts the epochs between them. That takes 64 restarts during which one slot never activates. A map of an earlier format stands for all epochs up to its version, until its pending configurations are active.
 
