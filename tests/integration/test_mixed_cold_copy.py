@@ -147,11 +147,7 @@ def test_current_file_is_kept_if_only_etcd_and_slot_maps_are_lost(cluster, tmp_p
     assert cluster.connect_to_cluster().get("key") == b"acknowledged"
 
 
-@pytest.mark.parametrize("are_others_running", [True, False])
-def test_directory_of_a_discarded_history_does_not_pass_for_a_rollback_of_etcd(
-        cluster, tmp_path, are_others_running):
-    cluster.create(cores=1)
-    directory, _ = discard_history(cluster, tmp_path, 3 * MAX_VERSION_GAP + 1000)
+def check_directory_refusal(cluster, directory, are_others_running):
     if are_others_running:
         cluster.run_local("start")
         cluster.wait_until_settled()
@@ -163,3 +159,50 @@ def test_directory_of_a_discarded_history_does_not_pass_for_a_rollback_of_etcd(
     cluster.run_local("start")
     cluster.wait_until_settled()
     assert cluster.connect_to_cluster().get("key") == b"acknowledged"
+
+
+@pytest.mark.parametrize("are_others_running", [True, False])
+def test_directory_of_a_discarded_history_does_not_pass_for_a_rollback_of_etcd(
+        cluster, tmp_path, are_others_running):
+    cluster.create(cores=1)
+    directory, _ = discard_history(cluster, tmp_path, 3 * MAX_VERSION_GAP + 1000)
+    check_directory_refusal(cluster, directory, are_others_running)
+
+
+def restore_metadata(cluster):
+    """Runs the cluster for one restore of an empty etcd, and returns the version before it."""
+    cluster.run_local("start")
+    cluster.wait_until_settled()
+    version = cluster.get_cluster_status()["version"]
+    etcd_address = cluster.get_local_status()["etcd"][0]["address"]
+    cluster.programs.run_command("etcdctl", "--endpoints", etcd_address, "--command-timeout=60s",
+                                 "del", "--prefix", "/slotkv/")
+    wait_until(lambda: cluster.get_cluster_status()["metadata"] == "stale")
+    cluster.run_cli("cluster", "restore-metadata", "--timeout", TIMEOUT_SECONDS)
+    cluster.wait_until_settled()
+    cluster.run_local("stop")
+    return version
+
+
+@pytest.mark.parametrize("skipped_by", ["restart", "restore"])
+def test_directory_of_a_discarded_history_with_a_restore_is_refused(cluster, tmp_path, skipped_by):
+    """`skipped_by` is the event of the discarded history that skips the kept history's version."""
+    cluster.create(cores=1)
+    cluster.run_local("stop")
+    save_cluster(cluster, tmp_path / "copy")
+    if skipped_by == "restart":
+        min_version = write_value(cluster, "acknowledged") + 3 * MAX_VERSION_GAP + 1000
+        save_cluster(cluster, tmp_path / "kept")
+        restore_cluster(cluster, tmp_path / "copy")
+        while write_value(cluster, "discarded") <= min_version:
+            pass
+    version = restore_metadata(cluster)
+    write_value(cluster, "discarded")
+    directory = cluster.get_data_directory(2).rename(tmp_path / "discarded")
+    if skipped_by == "restart":
+        restore_cluster(cluster, tmp_path / "kept")
+    else:
+        restore_cluster(cluster, tmp_path / "copy")
+        while write_value(cluster, "acknowledged") <= version + 1000:
+            pass
+    check_directory_refusal(cluster, directory, are_others_running=True)

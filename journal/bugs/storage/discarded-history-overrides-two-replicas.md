@@ -41,7 +41,14 @@
 
 A higher confirmed version had counted as a descendant. The map now lists the last 64 ranges of versions that restarts have skipped. If the confirmed history of one map has skipped a confirmed map of the other, both forks took effect, which no rollback of etcd causes. The node then neither merges nor adopts the map, and exits (`test_directory_of_a_discarded_history_does_not_pass_for_a_rollback_of_etcd`, `VersionGapsTest`). The list adds up to about 500 bytes to every map and delta. It does not reach a fork after which the higher history has 64 more restarts above the other's version.
 
-**That fix has a gap,** which an independent model tester found. If the discarded history has had one plain `restore-metadata`, its directory still replaces 100 of 100 acknowledged values. The comparison exempts every version below the last forced map, and every restore is listed as one (`bug_discarded_restore_replaces_history.py`).
+**That fix had a gap,** which an independent model tester found. If the discarded history had had one plain `restore-metadata`, its directory still replaced 100 of 100 acknowledged values. There were two causes:
+
+- The comparison exempted every version below the last forced map, and every restore is listed as one. The exemption is gone. A command that overrides the quorum erases the gaps that are not confirmed yet, since only those can hold the fork that it discards.
+- A restore did not list the 2^33 versions that it skips. That mattered if the kept history was ahead until the restore. It now lists them.
+
+The encoding is unchanged. A restore takes one of the 64 entries. A node of a discarded history is now also refused if the kept history has had a restore, and needs an empty directory. The tests are `test_directory_of_a_discarded_history_with_a_restore_is_refused`, with a variant for each cause, and `VersionGapsTest`. Its `ForcedMapMayConfirmAFork` now overrides the quorum, as both forced commands do.
+
+One case stays open, and was reasoned but not run: the discarded history passes the kept one by a forced command without a quorum. The two maps are then those of a deliberate discard followed by an old backup of etcd, whose restore must succeed. Refusing whenever the node has the forced map would refuse that restore too.
 
 **What remains.** Epochs are only numbers. If the random gaps give the file exactly the epochs of this history, it passes: a chance of about one in a million for each epoch that the map names. A list of over 64 ranges joins the closest ones, and then accepts the epochs between them. That takes 64 restarts during which one slot never activates. A map of an earlier format stands for all epochs up to its version, until its pending configurations are active.
 

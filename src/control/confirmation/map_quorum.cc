@@ -1,6 +1,7 @@
 #include "control/confirmation/map_quorum.h"
 
 #include "base/instrumentation.h"
+#include "control/confirmation/version_gaps.h"
 #include "control/membership/data_nodes.h"
 
 namespace slotkv::control {
@@ -135,6 +136,8 @@ void MarkRestartedNodes(const SlotMap& base, const SlotMap& next, std::vector<Qu
 void OverrideQuorum(SlotMap& map, const NodeSet& nodes) {
   SLOTKV_PROBE("control.quorum_overridden");
   map.lineage.quorum_sets = {{.nodes = nodes}};
+  // `nodes` can confirm a second fork, which the nodes of the discarded one must still adopt.
+  EraseUnconfirmedGaps(map);
   map.catalog.recovery = protocol::CatalogRecovery::kAfterLostMaps;
 }
 

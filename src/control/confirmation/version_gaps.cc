@@ -11,9 +11,6 @@ bool HasSkippedConfirmedMap(const SlotMap& map, const SlotMap& other) {
   // A map of an earlier format took effect without a quorum.
   if (other.lineage.ancestors.empty()) return false;
   const MapVersion version = GetConfirmedAncestor(other).version;
-  // A forced command can confirm a fork, and discard the other on purpose.
-  const auto& forced_maps = map.lineage.forced_maps;
-  if (!forced_maps.empty() && version < forced_maps.back().version) return false;
   return std::ranges::any_of(map.version_gaps, [&](protocol::EpochRange gap) {
     return gap.first <= version && version <= gap.last &&
            gap.last < GetConfirmedAncestor(map).version;
@@ -28,6 +25,11 @@ void SkipVersions(SlotMap& map, MapVersion count) {
   if (gaps.size() >= kMaxVersionGapCount) gaps.erase(gaps.begin());
   gaps.push_back({map.version + 1, map.version + count});
   map.version += count;
+}
+
+void EraseUnconfirmedGaps(SlotMap& map) {
+  const MapVersion version = GetConfirmedAncestor(map).version;
+  std::erase_if(map.version_gaps, [&](protocol::EpochRange gap) { return gap.last >= version; });
 }
 
 bool AreBothForksConfirmed(const SlotMap& left, const SlotMap& right) {

@@ -7,6 +7,7 @@
 #include "control/confirmation/map_confirmation.h"
 #include "control/confirmation/map_quorum.h"
 #include "control/confirmation/superseded_epochs.h"
+#include "control/confirmation/version_gaps.h"
 #include "control/placement/slot_rules.h"
 
 namespace slotkv::control {
@@ -146,12 +147,10 @@ SlotMap MergeMaps(const SlotMap& left, const SlotMap& right, uint64_t commit_id)
   });
   const bool may_have_taken_effect = MayHaveTakenEffect(branch, trunk);
   SlotMap merged = trunk;
+  // The maps of `branch` become ancestors too, and can have the versions of later gaps.
+  EraseUnconfirmedGaps(merged);
   merged.version = std::max(left.version, right.version) + 1;
   merged.commit_id = commit_id;
-  // The maps of `branch` become ancestors too, and can have the versions of later gaps.
-  std::erase_if(merged.version_gaps, [version = GetConfirmedAncestor(trunk).version](auto gap) {
-    return gap.last >= version;
-  });
   if (may_have_taken_effect) MergeSlots(trunk, branch, merged);
   MergeNodes(branch, may_have_taken_effect, merged);
   merged.lineage = {.ancestors = MergeAncestors(trunk, branch),
@@ -165,7 +164,8 @@ SlotMap MergeMaps(const SlotMap& left, const SlotMap& right, uint64_t commit_id)
 
 SlotMap CreateRestoredMap(const SlotMap& merged, uint64_t commit_id) {
   SlotMap map = merged;
-  map.version += kRestoreVersionGap;
+  SkipVersions(map, kRestoreVersionGap - 1);
+  ++map.version;
   map.commit_id = commit_id;
   map.lineage.ancestors.push_back(GetStamp(merged));
   map.lineage.quorum_sets = GetQuorumSets(merged);

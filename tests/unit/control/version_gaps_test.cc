@@ -49,7 +49,36 @@ TEST(VersionGapsTest, ForcedMapMayConfirmAFork) {
   const SlotMap base = ConfirmRestart(CreateActiveMap(3), 50);
   SlotMap forced = CreateRestoredMap(CommitChild(base, 1000), /*commit_id=*/0);
   forced.lineage.forced_maps.push_back(GetStamp(forced));
+  OverrideQuorum(forced, protocol::NodeSet().set(0));
   EXPECT_FALSE(AreBothForksConfirmed(CommitChild(forced, 0), ConfirmRestart(base, 100)));
+  EXPECT_FALSE(AreBothForksConfirmed(CommitChild(forced, 0), ConfirmRestart(base, 2000)));
+}
+
+SlotMap ConfirmRestore(const SlotMap& parent, bool has_quorum) {
+  SlotMap map = CreateRestoredMap(parent, /*commit_id=*/0);
+  map.lineage.forced_maps.push_back(GetStamp(map));
+  if (!has_quorum) OverrideQuorum(map, protocol::NodeSet().set(0));
+  return CommitChild(map, 0);
+}
+
+TEST(VersionGapsTest, RestoreKeepsTheGapsThatAQuorumHasConfirmed) {
+  const SlotMap base = ConfirmRestart(CreateActiveMap(3), 50);
+  const SlotMap parent = ConfirmRestart(base, 1000);
+  for (const bool has_quorum : {false, true}) {
+    const SlotMap restored = ConfirmRestore(parent, has_quorum);
+    EXPECT_TRUE(AreBothForksConfirmed(restored, ConfirmRestart(base, 100)));
+    const SlotMap restored_again = ConfirmRestore(restored, has_quorum);
+    for (const SlotMap& backup : {base, parent, restored, CommitChild(base, 100)}) {
+      EXPECT_FALSE(AreBothForksConfirmed(restored_again, backup));
+    }
+  }
+}
+
+TEST(VersionGapsTest, RestoreWithAQuorumListsItsOwnGap) {
+  const SlotMap base = ConfirmRestart(CreateActiveMap(3), 50);
+  const SlotMap restored = ConfirmRestore(base, /*has_quorum=*/true);
+  EXPECT_TRUE(AreBothForksConfirmed(restored, ConfirmRestart(base, 100)));
+  EXPECT_FALSE(AreBothForksConfirmed(restored, CommitChild(base, 100)));
 }
 
 TEST(VersionGapsTest, MapKeepsOnlyItsLatestGaps) {
