@@ -25,6 +25,11 @@ Followers GetFollowers(const SlotMap& map, const SlotAssignment& assignment) {
   return followers;
 }
 
+bool HasLeavingLeader(const SlotMap& map, const SlotAssignment& assignment) {
+  return assignment.pending &&
+         !assignment.pending->HasVoter(GetRoutedConfiguration(map, assignment).GetLeader());
+}
+
 // Appends runs of slots for which `get_nodes(assignment)` returns the same array of nodes.
 template <typename NodeGetter>
 void AppendRuns(std::string& output, const SlotMap& map, NodeGetter get_nodes) {
@@ -93,6 +98,13 @@ std::string EncodeRoutingTable(const SlotMap& map, bool includes_followers) {
   if (includes_followers) {
     AppendRuns(output, map,
                [&](const SlotAssignment& assignment) { return GetFollowers(map, assignment); });
+    if (std::ranges::any_of(map.ranges, [&](const SlotRange& range) {
+          return HasLeavingLeader(map, range.assignment);
+        })) {
+      AppendRuns(output, map, [&](const SlotAssignment& assignment) {
+        return std::array{static_cast<NodeId>(HasLeavingLeader(map, assignment))};
+      });
+    }
   }
   return output;
 }
@@ -112,13 +124,18 @@ absl::StatusOr<RoutingTable> DecodeRoutingTable(std::string_view bytes) {
   }
   const size_t follower_slot_count = reader.IsAtEnd() ? 0 : kSlotCount;
   table.followers.reserve(follower_slot_count);
-  while (!reader.IsAtEnd()) {
+  while (!reader.IsAtEnd() && table.followers.size() < kSlotCount) {
     const size_t slot_count = reader.ReadVarint(kSlotCount - table.followers.size());
     const Followers followers{ReadRoutedNode(reader, table), ReadRoutedNode(reader, table)};
     if (followers[0] == followers[1] && followers[0] != kNoNode) reader.Fail();
     table.followers.insert(table.followers.end(), slot_count, followers);
   }
-  if (!reader.IsValid() || table.leaders.size() != kSlotCount ||
+  for (size_t slot = reader.IsAtEnd() ? kSlotCount : 0; slot < kSlotCount && reader.IsValid();) {
+    const size_t end_slot = slot + reader.ReadVarint(kSlotCount - slot);
+    const bool is_leaving = reader.ReadVarint(1) != 0;
+    for (; slot < end_slot; ++slot) table.has_leaving_leader[slot] = is_leaving;
+  }
+  if (!reader.IsValid() || !reader.IsAtEnd() || table.leaders.size() != kSlotCount ||
       table.followers.size() != follower_slot_count) {
     return absl::InvalidArgumentError("malformed routing table");
   }

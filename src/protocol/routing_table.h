@@ -4,6 +4,7 @@
 #include <absl/status/statusor.h>
 
 #include <array>
+#include <bitset>
 #include <map>
 #include <string>
 #include <string_view>
@@ -22,6 +23,8 @@ struct RoutingTable {
   // The other voters that are up and stay. Indexed by slot, or empty if the table does not include
   // them.
   std::vector<Followers> followers;
+  // The slots whose leader has no vote in the pending configuration. Only with `followers`.
+  std::bitset<kSlotCount> has_leaving_leader;
 
   bool operator==(const RoutingTable&) const = default;
 };

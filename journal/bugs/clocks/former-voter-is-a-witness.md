@@ -15,3 +15,20 @@ My first test passed without the fix. The kernel had queued the peers' heartbeat
 **Cost.** 8 bytes per get request. After such a change at a node, each client that reads from it fetches the table, at most every 50 ms, and gets confirmations until then. Such a get waits if its slot is changing its leader.
 
 **Tests.** `test_client_that_pauses_with_the_leader_and_a_former_follower_reads_no_stale_value`, `ClaimOfAnOutdatedRoutingTableIsIgnoredAndReported`, `OmitsAFollowerThatIsLosingItsVote` and `NodeThatIgnoresAClaimMakesTheClientRequestARoutingTable`.
+
+## A former leader did too
+
+**Found by** an independent tester of that fix, in 3 of 3 runs on five nodes with a slow etcd and `follower_reads="off"`.
+
+**How it showed.** One configuration removed a slot's leader and promoted a follower. Seconds later, the clocks of both nodes and of the clients stopped. The other voters overwrote a key, and all 12 clients read the old value.
+
+**Cause.** Until the activation, a table routes to the outgoing leader, and the client took that node as a witness. The table already had the version that the new leader demands, so a client that fetched it then could keep it for any time.
+
+**Fix.** The table marks the slots whose leader is losing its vote. The client sends their requests to that leader, but takes its witnesses only from the followers that stay.
+
+**Rejected.** Raising the minimum version at the activation. The other voters can continue once etcd has the activation, and the new leader may pause before it learns of it.
+
+**Cost.** A table has one more list of runs during such a move, and no client fetches more tables. A get from the outgoing leader needs two witnesses instead of one.
+If only one follower stays and is up, the slot's gets need confirmations until the client fetches its next table.
+
+**Tests.** `LeaderThatIsLosingItsVoteIsNoWitness`, `RemainingVotersVerifyTheResultOfALeaderThatIsLosingItsVote` and `MarksALeaderThatIsLosingItsVote`.

@@ -17,7 +17,8 @@ inline constexpr Replicas kNoReplicas{kNoNode, kNoNode, kNoNode};
 struct ClusterView {
   struct Slot {
     NodeId leader = kNoNode;  // A redirect from a newer map overwrites it.
-    // The table's leader and followers, without redirects. No node repeats.
+    // The table's leader and followers, without redirects. No node repeats. A voter that a pending
+    // configuration removes is missing, even the leader, since it must not be a witness.
     Replicas replicas = kNoReplicas;
   };
 

@@ -237,7 +237,8 @@ const NodeLink* Core::DrawRelay(const NodeLink& target) {
 }
 
 bool Core::IsReplica(const NodeLink& link, SlotId slot) const {
-  return std::ranges::any_of(cluster_.slots[slot].replicas,
+  return IsLeader(link, slot) ||
+         std::ranges::any_of(cluster_.slots[slot].replicas,
                              [&](NodeId node) { return cluster_.FindLink(node) == &link; });
 }
 
@@ -342,6 +343,7 @@ void Core::UpdateClusterView(const protocol::RoutingTable& table) {
     const NodeId leader = table.leaders[slot];
     cluster_.slots[slot] = {leader, {leader, kNoNode, kNoNode}};
     if (table.followers.empty()) continue;
+    if (table.has_leaving_leader[slot]) cluster_.slots[slot].replicas[0] = kNoNode;
     std::ranges::replace_copy(table.followers[slot], &cluster_.slots[slot].replicas[1], leader,
                               kNoNode);
   }

@@ -49,6 +49,7 @@ class ClockVerifierTest : public testing::Test {
         assignment.active.voters.push_back(
             {static_cast<NodeId>((slot + index * stride) % node_count), 1});
       }
+      if (assignment.active.GetLeader().node == 0) assignment.pending = first_node_pending_;
       protocol::AppendRange(map.ranges, slot, slot, assignment);
     }
     routes_ = EncodeFrame(FrameType::kRoutes, protocol::EncodeRoutingTable(map, true));
@@ -134,6 +135,7 @@ class ClockVerifierTest : public testing::Test {
   uint8_t result_flags_ = protocol::kClockFlag | protocol::kFollowerReadyFlag;
   bool is_first_node_silent_ = false;
   std::string (*get_rack_)(NodeId) = GetAddress;
+  std::optional<protocol::Configuration> first_node_pending_;  // Of the slots that node 0 leads.
   std::string routes_;
   std::vector<Duration> clock_leads_;  // By node: its clock minus the client's.
   std::mt19937_64 random_;
@@ -297,6 +299,34 @@ TEST_F(ClockVerifierTest, PausedReplicasOfOtherSlotsAreNoWitnesses) {
   AnswerRequests(AdvanceTime(HedgePolicy::kMinDelay), "new");
   ASSERT_TRUE(IsCallDone());
   EXPECT_EQ(items_.back().GetValue(), "new");
+}
+
+TEST_F(ClockVerifierTest, LeaderThatIsLosingItsVoteIsNoWitness) {
+  first_node_pending_ = {2, {{1, 1}, {2, 1}, {3, 1}}};
+  StartCore(5, FollowerReads::kOff);
+  // Nodes 2 and 3 can overwrite the key during this pause.
+  PauseWithNodes(2, 3s);
+  for (const Request& request : SubmitGets({0})) {
+    if (request.node < 2) AnswerRequest(request);
+  }
+  for (int count = 0; count < 10; ++count) {
+    for (const Request& request : AdvanceTime(HedgePolicy::kMinDelay)) {
+      if (request.node < 2 && request.IsProbe()) AnswerRequest(request);
+    }
+  }
+  EXPECT_FALSE(IsCallDone());
+}
+
+TEST_F(ClockVerifierTest, RemainingVotersVerifyTheResultOfALeaderThatIsLosingItsVote) {
+  first_node_pending_ = {2, {{1, 1}, {2, 1}, {3, 1}}};
+  StartCore(5, FollowerReads::kOff);
+  const Requests requests = SubmitGets({0});
+  ASSERT_THAT(requests, SizeIs(3));
+  EXPECT_EQ(requests[0].node, 0);
+  EXPECT_TRUE(requests[0].HasClaim());
+  AnswerRequests(requests);
+  EXPECT_TRUE(IsCallDone());
+  EXPECT_THAT(SubmitGets({1}), SizeIs(2));
 }
 
 TEST_F(ClockVerifierTest, ManyPausedNodesInAnyRacksVerifyNoKeyOfOtherReplicas) {

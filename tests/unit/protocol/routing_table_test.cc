@@ -58,6 +58,24 @@ TEST(RoutingTableTest, OmitsAFollowerThatIsLosingItsVote) {
   }
 }
 
+TEST(RoutingTableTest, MarksALeaderThatIsLosingItsVote) {
+  SlotMap map = MakeMap();
+  for (auto& [node, info] : map.nodes) info.incarnation = 1;
+  map.ranges[0].assignment.pending = {2, {{1, 1}, {0, 1}}};
+  const std::string bytes = EncodeRoutingTable(map, /*includes_followers=*/true);
+  const RoutingTable table = DecodeRoutingTable(bytes).value();
+  EXPECT_EQ(table.leaders[4096], 0);
+  for (SlotId slot = 0; slot < kSlotCount; ++slot) {
+    ASSERT_EQ(table.has_leaving_leader[slot], slot / 4096 == 1) << slot;
+  }
+  EXPECT_FALSE(DecodeRoutingTable(bytes.substr(0, bytes.size() - 1)).ok());
+  EXPECT_FALSE(DecodeRoutingTable(bytes.substr(0, bytes.size() - 1) + "\x02").ok());
+  EXPECT_FALSE(DecodeRoutingTable(bytes + "\x01\x01").ok());
+
+  map.nodes[0].state = NodeState::kDown;
+  EXPECT_TRUE(DecodeRoutingTable(EncodeRoutingTable(map, true)).value().has_leaving_leader.none());
+}
+
 TEST(RoutingTableTest, RejectsTruncatedAndExtendedInput) {
   const std::string bytes = EncodeRoutingTable(MakeMap());
   for (size_t size = 0; size < bytes.size(); ++size) {
