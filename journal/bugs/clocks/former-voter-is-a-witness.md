@@ -32,3 +32,13 @@ My first test passed without the fix. The kernel had queued the peers' heartbeat
 If only one follower stays and is up, the slot's gets need confirmations until the client fetches its next table.
 
 **Tests.** `LeaderThatIsLosingItsVoteIsNoWitness`, `RemainingVotersVerifyTheResultOfALeaderThatIsLosingItsVote` and `MarksALeaderThatIsLosingItsVote`.
+
+## Open: after a return to a cold copy
+
+**Found by** the same tester, in 2 of 2 runs. A cluster returned to a cold copy while its clients were idle, and then replaced a follower. After a joint pause with the leader and that node, all 12 clients read an old value.
+
+**Cause** (read). A client keeps its table of the discarded history until it is misrouted. That table's version exceeds those of the cluster, so every node accepts its claims.
+
+**No fix was attempted**, since it was found too late to test one. A node could also ignore a claim whose version exceeds that of its map, and the client could count that as misrouting. This would not cover a cluster whose version has caught up meanwhile.
+
+**Test.** `bug_cold_copy_keeps_a_former_witness.py` is expected to fail.
