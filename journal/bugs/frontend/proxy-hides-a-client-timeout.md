@@ -57,3 +57,23 @@ as those of a client that has waited do. Refusing every such write that equals o
 `test_repeated_pipeline_of_a_live_client_runs_after_a_silence` forbids the simpler rule by the connection's silence.
 
 **Tests.** `test_late_pipeline_is_dropped_although_a_proxy_reads_its_refusals`. `test_late_pipeline_is_dropped_although_a_proxy_holds_its_fin` is expected to fail.
+
+## A short link outage
+
+**Found by** an independent model tester of the fix for link outages. It is no regression.
+
+**Symptom.** The node's segments to HAProxy were dropped for 0.35 to 0.7 s, and the client timed out meanwhile. Its resend revived a deleted key in 10 of 11 rounds, and in none without the proxy.
+
+**Cause.** Two retransmission timeouts take about 0.8 s on loopback, so the node noticed no outage.
+
+**Test.** `bug_short_outage_behind_proxy_repeats_a_write.py` is expected to fail.
+
+## A small pipeline after a link outage
+
+**Found by** an independent model tester of the fix for late pipelines. It is no regression.
+
+**Symptom.** redis-py sent 300 `SET`s, 14 KB in all, through HAProxy during an outage of 2.5 s, and resent them to another node. The first attempt later revived 106 to 132 deleted keys, in 5 of 5 rounds.
+
+**Cause.** The proxy retransmits the input and the FIN together, so the FIN shows no timeout. The proxy's acknowledgement of the first 128 refusals then counted as a sign of the client's life.
+
+**Test.** `bug_link_outage_behind_proxy_revives_keys.py` is expected to fail.
