@@ -66,6 +66,12 @@ as those of a client that has waited do. Refusing every such write that equals o
 
 **Cause.** Two retransmission timeouts take about 0.8 s on loopback, so the node noticed no outage.
 
+**A failed fix.** `Connection::OnClose()` also checked for a client timeout if the FIN arrived while a reply was unacknowledged. A test whose socket sent its FIN about 0.15 s into the outage failed without that
+change and passed with it. The script still revived 4 of 5 keys, and 2 of 3 in a second run. At the end of each outage, `ss` showed HAProxy in `FIN-WAIT-1` with its request and FIN unacknowledged, and the node
+in `ESTABLISHED`. The outage also drops the request's acknowledgement, so the proxy sends its FIN only after the link has healed. The change was discarded.
+
+**Not built.** A threshold of one timeout, which is suspected of the false refusal above. `tcpi_dsack_dups` might tell a spurious timeout from a loss.
+
 **Test.** `bug_short_outage_behind_proxy_repeats_a_write.py` is expected to fail.
 
 ## A small pipeline after a link outage
