@@ -451,6 +451,7 @@ Each entry describes the code at the time of its writing; [docs/](../docs) descr
 - [Two kinds of redis-py cluster client never failed over](bugs/frontend/redis-py-cannot-leave-its-primary.md)
 - [redis-py 4.3 keeps failing after one failover (open)](bugs/frontend/redis-py-keeps-a-foreign-connection.md)
 - [A rejected connection had the ID of an accepted one](bugs/frontend/rejected-connection-shares-an-id.md)
+- [Open: an isolated node notices no outage, and an idle connection never forgets one](bugs/frontend/resend-after-an-unnoticed-outage.md)
 - [A resend that began at no tracked start was applied twice](bugs/frontend/resend-from-an-untracked-start.md)
 - [Four resends that look like new writes](bugs/frontend/resends-that-look-new.md)
 - [RESP SCAN ended normally without the keys of a slot that had moved](bugs/frontend/resp-scan-misses-a-moved-slot.md)
