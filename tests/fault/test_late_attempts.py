@@ -209,6 +209,28 @@ def test_late_pipeline_is_dropped_although_a_proxy_reads_its_refusals(experiment
     assert count_keys_revived_by_a_proxy(experiment, 1000, 1) == 0
 
 
+def test_late_pipeline_is_dropped_although_a_proxy_retransmits_it_with_its_fin(
+    partitionable_experiment
+):
+    experiment = partitionable_experiment
+    cluster, key = start_cluster(experiment)
+    keys = [b"{%s}%d" % (key, index) for index in range(300)]
+    pipeline = [(b"SET", key, b"value") for key in keys]
+    with cluster.open_socket(RECEIVER) as proxy:
+        send_commands(proxy, (b"EXISTS", key))
+        assert proxy.recv(4) == b":0\r\n"
+        with experiment.cut_links([(CLIENTS, experiment.get_endpoints()[0][RECEIVER])]):
+            send_commands(proxy, *pipeline)
+            time.sleep(1)  # The client's timeout.
+            proxy.shutdown(socket.SHUT_WR)
+            assert run_commands(cluster, OBSERVER, *pipeline) == [OK] * len(keys)
+            deletes = [(b"DEL", key) for key in keys]
+            assert run_commands(cluster, OBSERVER, *deletes) == [b":1\r\n"] * len(keys)
+        while proxy.recv(MIB):
+            pass
+    assert wait_until_disconnected(cluster, RECEIVER).dbsize() == 0
+
+
 @mark_known_bug("a proxy that holds the client's FIN acknowledges the probe", strict=False)
 def test_late_pipeline_is_dropped_although_a_proxy_holds_its_fin(experiment):
     revived_count = count_keys_revived_by_a_proxy(experiment, 1000, 5000)

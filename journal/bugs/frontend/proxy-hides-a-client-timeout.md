@@ -82,4 +82,10 @@ in `ESTABLISHED`. The outage also drops the request's acknowledgement, so the pr
 
 **Cause.** The proxy retransmits the input and the FIN together, so the FIN shows no timeout. The proxy's acknowledgement of the first 128 refusals then counted as a sign of the client's life.
 
-**Test.** `bug_link_outage_behind_proxy_revives_keys.py` is expected to fail.
+**Fix.** Once the guard has refused a write of a connection, acknowledgements after its FIN prove nothing. The tester's script then held in 6 of 6 rounds.
+
+**Rejected.** Ignoring acknowledgements after every FIN: slowness alone could then refuse the writes of a client that half-closes.
+
+**Cost.** If a client half-closes a connection that has had a refusal, its remaining writes can be refused for equal writes of other connections.
+
+**Test.** `test_late_pipeline_is_dropped_although_a_proxy_retransmits_it_with_its_fin`. Without the fix, it revived 172 of 300 keys.

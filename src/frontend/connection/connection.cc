@@ -64,6 +64,8 @@ void Connection::CompleteOperation(Operation& operation) {
     ReleaseOperation(operation);
   } else {
     DetectClientTimeout();
+    has_possible_resend_ |=
+        IsWrite(operation.type) && GetStatus(operation) == protocol::KeyStatus::kPossibleResend;
     session_->OnOperationDone(operation);
   }
   flow_.OnOperationDone();

@@ -55,6 +55,8 @@ class Connection final : public RequestContext, private io::StreamHandler {
   bool IsDrained() const { return is_drained_; }
   // Returns whether the client may resend commands although its host acknowledges all output.
   bool IsInterrupted() const { return is_interrupted_; }
+  // Returns whether the resend guard has refused a write of this connection.
+  bool HasPossibleResend() const { return has_possible_resend_; }
   const protocol::WriteOrigin* FindUnansweredWrite() const {
     return session_ == nullptr ? nullptr : session_->FindUnansweredWrite();
   }
@@ -161,6 +163,7 @@ class Connection final : public RequestContext, private io::StreamHandler {
   bool is_drained_ = false;
   Buffering buffering_ = Buffering::kNotStarted;
   bool is_interrupted_ = false;
+  bool has_possible_resend_ = false;
   bool has_quit_ = false;
   bool has_checked_hang_up_ = false;
   uint8_t idle_poll_count_ = 0;  // Of DrainPipeline(), minus the polls that have found input.

@@ -281,9 +281,10 @@ void DeliveryTracker::UpdateReport(Writer& writer) const {
     writer.sent_offset = state.acknowledged_bytes + state.pending_bytes;
   }
   // A closed socket acknowledges no reply, so the client was there when that command started.
-  // A proxy does, also after the FIN of a client that has timed out.
+  // A proxy does, also after the FIN of a client that has timed out. After a link outage, that
+  // FIN arrives together with the input, and only a refusal indicates the timeout.
   if (report.acknowledged_sequence < writer.probe_sequence ||
-      (state.has_hung_up && connection.IsInterrupted())) {
+      (state.has_hung_up && (connection.IsInterrupted() || connection.HasPossibleResend()))) {
     return;
   }
   uint64_t alive_time = std::exchange(writer.probe_sequence, writer.last_sequence);
