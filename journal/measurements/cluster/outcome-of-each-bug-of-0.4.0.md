@@ -89,7 +89,7 @@ A model compiled 129 rows of bugs in 0.4.0: 45 that independent model testers ha
 
 | Bug | Outcome |
 |---|---|
-| A resent RESP write applies twice, in the excused cases | Another address is fixed, and [a resend from the middle](../../bugs/frontend/resend-from-an-untracked-start.md) is narrowed, and a further attempt failed. Not reached: [a long, late pipeline behind a proxy](../../bugs/frontend/proxy-hides-a-client-timeout.md). The rest is [impossible](../../bugs/frontend/resends-that-look-new.md). |
+| A resent RESP write applies twice, in the excused cases | Another address is fixed, and [a resend from the middle](../../bugs/frontend/resend-from-an-untracked-start.md) is narrowed, and a further attempt failed. Open: [long pipelines and short outages behind a proxy](../../bugs/frontend/proxy-hides-a-client-timeout.md). The rest is [impossible](../../bugs/frontend/resends-that-look-new.md). |
 | The node closes a probed connection | [Fixed](../../bugs/frontend/native-write-closes-a-probed-connection.md) |
 | RESP commands of one key run out of order | [Tried](../../bugs/frontend/ioredis-reorders-after-a-crash.md). It happens on Valkey too. |
 | With redirects, a later command runs first, and a scan misses a slot | As above |
