@@ -100,3 +100,5 @@ Another independent model reviewer read every change of an existing test from 5a
 | `ClientFanoutTest`, the scan of moved slots, and the handle of a discarded history | More assertions and variants | Stricter |
 
 The new `test_time_to_live_counts_a_pause_of_two_of_three_replicas` allows 5 s of lateness after a pause of 6 s; only `PeerClocksTest` has the exact value. A script that depends on timing is skipped after any exception, so a crashed node would not fail it.
+
+A third reviewer read the changes from f7ea6a65 to a15c9b7c, and found no existing test weakened. `ForcedMapMayConfirmAFork` changed deliberately, since the exemption that it had checked was the bug. The test that replaced the script of a discarded history with a restore requires the refusal, but checks one key instead of 100, and omits the final `restore-metadata`. A comment in `metadata_client.cc` still says that a complete quorum discards the maps of forced nodes; it may be outdated.

@@ -49,7 +49,6 @@ The first fixes had ten model testers, who reported about 60 bugs. The later one
 - Most new process tests ran 20 times beside load, and some only 3 to 12 times. Few ran repeatedly on an idle machine. Many new unit tests ran one to three times, and about a dozen never without their fix.
 - The hour's soak ran at e5f01c33, before the later fixes. The main job's [cost](cost-of-the-fixes.md) was measured at 5add92b8, before the table checks of row requests.
 - The fixtures of 0.5.0 were written at 9c8a10d7. No encoding of stored data has changed since.
-- No reviewer read the change of `VersionGapsTest.ForcedMapMayConfirmAFork`, except me. It now calls what both forced commands call, and asserts more.
 
 ## Intermittent failures
 
